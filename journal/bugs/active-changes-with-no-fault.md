@@ -1,4 +1,4 @@
-# A healthy active gave up its role (open for bulk reads)
+# A healthy active gave up its role
 
 **Found** by a model, in the run at [the customer's size](../measurements/customers-size.md), whose hosts withheld processor time. Each change stalled callers for up to 2 s.
 
@@ -39,7 +39,24 @@
 - **Left:** the longer log still wins, and the role then stays until the preferred server is back. A second switchover, with one server down, seemed the greater risk.
 - **Test:** `LayoutTest.anElectionPassesOverAMachineThatHasAnotherStripesActive`.
 
-## Nodes that read in bulk (open)
+## Nodes that read in bulk
 
 - **Showed:** in [a run of 200 nodes](../measurements/four-stripes-at-the-peak.md), no active changed under load. As the audit read 34 GiB, all eight handed over, because nodes complained that their links stalled.
-- **Cause, inferred:** the bulk answers fill the active's network, so a link is silent for over 100 ms after a ping, while the mirrors' idle ones answer at once. There is no test yet.
+- **Cause:** bulk answers fill the active's network, while the mirrors' idle ones answer at once. The rule on more load than ever carried does not help once the server has moved as many bytes in a smoother stream.
+  The simulator shows it with 32 readers behind a link of 16 MiB/s, with a short queue and with a long one. That the real run failed in this way is inferred.
+- **Fix:** complaints and late answers do not count while over 4 MB a second pass beyond 4 KB for each batch, nor do complaints for 3 s more. The rule is the server's, since a full link also stalls the nodes that ask for little.
+- **Cost:** while the bulk lasts, an active with a bad link or a starved processor stays, unless it falls silent. So does one whose ordinary traffic is that bulky. A slow disk counts as before. Links of under 4 MB a second gain nothing.
+- **Tests:** `LossyLinkScenariosTest.nothingMovesWhileTheLinkIsOnlyFullOfAnswers` and `anActiveThatLosesPacketsHandsOverSoonAfterBulkReads`.
+- **Wrong guess:** any full link would show it. A first story went straight to full speed, and the old rule excused that.
+
+| Remedy that was not built | Why not |
+|---|---|
+| Excuse only the node that gets the bulk | Its neighbours lose packets in the same queue |
+| Excuse large frames | The audit reads one session at a time, as a visitor does |
+
+## The role's return under load
+
+- **Showed:** in the same run, each return to the preferred server stalled callers nearly as long as the failover had, though the successor had its machine to itself.
+- **Fix:** a busy active hands back only while another stripe's active is on its machine, which it knows from its links. Otherwise it waits for 5 s of light load.
+- **Cost:** a heap whose load is never light keeps its actives where failovers have put them, one to a machine.
+- **Tests:** `LayoutTest.aBusyActiveThatHasItsMachineToItselfHandsBackOnlyOnceTheLoadIsLight` and `aBusyActiveThatSharesItsMachineWithAnotherHandsBack`.

@@ -10,10 +10,13 @@ import io.oneheap.simulator.cluster.SimulatedThread;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Packets are lost between servers and nodes, and never between servers. Times are simulated. */
+/** Packets are lost on their way to nodes, by a fault or a full link. Times are simulated. */
 class LossyLinkScenariosTest extends Story {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedThread> threads = new ArrayList<>();
@@ -54,6 +57,48 @@ class LossyLinkScenariosTest extends Story {
       first.pause();
       sim.world.after(300 * MILLISECOND, first::resume);
       assertThat(workUntil(() -> first.status().view() != view, 2500 * MILLISECOND)).isFalse();
+    }
+  }
+
+  /** A short queue loses packets, which nodes notice. A long one also delays the mirrors' pings. */
+  @ParameterizedTest
+  @ValueSource(longs = {10, 1000})
+  void nothingMovesWhileTheLinkIsOnlyFullOfAnswers(long queueMillis) {
+    long view = first.status().view();
+    readInBulk(queueMillis, 8 * SECOND);
+
+    assertThat(workUntil(() -> first.status().view() != view, 6 * SECOND)).isFalse();
+  }
+
+  @Test
+  void anActiveThatLosesPacketsHandsOverSoonAfterBulkReads() {
+    readInBulk(10, SECOND);
+    lose(List.of(first), nodes);
+
+    assertThat(workUntil(() -> !first.status().isActive(), 10 * SECOND)).isTrue();
+  }
+
+  /** Readers first take turns, which the link carries promptly, and then all read at once. */
+  private void readInBulk(long queueMillis, long nanos) {
+    for (SimulatedServer server : sim.servers) {
+      sim.network.limitRate(server.host(), 16 << 20, queueMillis * MILLISECOND);
+    }
+    List<SimulatedThread> readers =
+        IntStream.range(0, 32).mapToObj(i -> join("reader" + i).thread()).toList();
+    readFor(5 * SECOND, readers, 2);
+    readFor(nanos, readers, readers.size());
+    readers.forEach(reader -> sim.dismiss(reader.node));
+  }
+
+  private void readFor(long nanos, List<SimulatedThread> readers, int atOnce) {
+    for (long end = sim.world.nowNanos() + nanos; sim.world.nowNanos() < end; ) {
+      int bytes = 64_000 + sim.world.random().nextInt(1000);
+      succeeds(b.thread().lock(two.lock()).pad(two.detail(), bytes).unlock(two.lock()));
+      for (int from = 0; from < readers.size(); from += atOnce) {
+        List<SimulatedThread> turn = readers.subList(from, from + atOnce);
+        turn.forEach(reader -> reader.readLocked(two.detail()));
+        turn.forEach(this::succeeds);
+      }
     }
   }
 

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It undoes failovers only. A server that was handed the role, by an operator or by a slow
  * active, keeps it until the preferred server has been away and come back.
+ *
+ * <p>A switchover stalls callers nearly as a failover does. So a busy active hands back only if
+ * that parts it from another stripe's.
  */
 public final class HandBack {
   private static final long STEADY_NANOS = 5_000_000_000L;
@@ -41,8 +44,9 @@ public final class HandBack {
    *
    * @param preferred the link to the preferred server, if this one is active and that one is ready
    */
-  public boolean isDue(@Nullable Link preferred) {
-    if (preferred == null || passedOver.contains(preferred)) {
+  public boolean isDue(@Nullable Link preferred, Workload workload) {
+    boolean pays = workload.sharesMachine() || workload.isLight();
+    if (!pays || preferred == null || passedOver.contains(preferred)) {
       unreadyAtNanos = timing.nowNanos();
     }
     return timing.since(unreadyAtNanos) >= STEADY_NANOS;

@@ -32,7 +32,7 @@ public final class SlowActiveDetector {
   /** Slowness that stops now is forgotten before it has lasted {@link #HAND_OVER_NANOS}. */
   private static final long SUSPECT_NANOS = 500_000_000;
 
-  /** Nodes complain for this long about a stall that the mirrors have seen and counted already. */
+  /** Nodes complain for this long about a stall that bulk caused, or that the mirrors counted. */
   private static final long ECHO_NANOS = 3_000_000_000L;
 
   /** A longer gap between two ticks is a pause of this process. */
@@ -152,7 +152,8 @@ public final class SlowActiveDetector {
       answerNanos = Math.min(answerNanos, heard.receiverNanos());
       mirrorsNanos = Math.max(mirrorsNanos, Math.max(heard.diskNanos(), heard.otherNanos()));
     }
-    echoLeftNanos = answerNanos >= SLOW_NANOS ? ECHO_NANOS : echoLeftNanos - elapsedNanos;
+    boolean isExplained = answerNanos >= SLOW_NANOS || workload.isBulky();
+    echoLeftNanos = isExplained ? ECHO_NANOS : echoLeftNanos - elapsedNanos;
     boolean prompt = Math.max(disk.nanos(), answerNanos) < SLOW_NANOS && !workload.nodesComplain();
     promptForNanos = prompt ? promptForNanos + elapsedNanos : 0;
     isOnTrial &= promptForNanos < TRIAL_NANOS;
@@ -163,7 +164,7 @@ public final class SlowActiveDetector {
     boolean mayBlame = replaceable && !isOnTrial && !workload.isMoreThanEverCarried();
     // A busy active's answers queue behind its nodes' traffic, which no mirror has.
     boolean isQueueing = !workload.isLight() && answerNanos < PLAINLY_SLOW_NANOS;
-    long lateNanos = workload.isSaturated() || isQueueing ? 0 : answerNanos;
+    long lateNanos = workload.isSaturated() || workload.isBulky() || isQueueing ? 0 : answerNanos;
     long delayNanos = Math.max(lateNanos, disk.nanos());
     boolean isLate = delayNanos >= Math.max(SLOW_NANOS, TIMES_SLOWER * mirrorsNanos);
     boolean slow = mayBlame && isLate;

@@ -8,11 +8,15 @@ public final class Workload {
   /** With one node in twenty stalled now and then, the slowest 1% of calls show it. */
   private static final int COMPLAINING_SHARE = 20;
 
+  /** Requests move less than this for each batch that they save, reads included. */
+  private static final int USUAL_BYTES_PER_BATCH = 4 << 10;
+
   private final Rate batches = new Rate(2_000);
   private final Rate bytes = new Rate(4 << 20);
   private long advancedAtNanos;
   private boolean saturated;
   private boolean nodesComplain;
+  private boolean sharesMachine;
 
   /** Says whether the owner's thread has all the work that it can do. */
   public void setSaturated(boolean isSaturated) {
@@ -31,6 +35,11 @@ public final class Workload {
     nodesComplain = complaining >= enough;
   }
 
+  /** Says whether another stripe's active is on this server's machine. */
+  public void setSharesMachine(boolean shares) {
+    sharesMachine = shares;
+  }
+
   public void advance(long nowNanos) {
     double seconds = (nowNanos - advancedAtNanos) / 1e9;
     advancedAtNanos = nowNanos;
@@ -42,9 +51,21 @@ public final class Workload {
     return saturated;
   }
 
+  boolean sharesMachine() {
+    return sharesMachine;
+  }
+
   /** Returns whether any server could carry the load. */
   boolean isLight() {
     return batches.isLight() && bytes.isLight();
+  }
+
+  /**
+   * Returns whether nodes read or write in bulk. That fills any link, and a full one loses and
+   * delays every node's packets, just as a faulty one does.
+   */
+  boolean isBulky() {
+    return bytes.perSecond - USUAL_BYTES_PER_BATCH * batches.perSecond > bytes.light;
   }
 
   boolean nodesComplain() {

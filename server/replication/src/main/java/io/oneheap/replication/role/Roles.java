@@ -168,7 +168,7 @@ public final class Roles implements Link.Handler {
     peers.tick();
     storage.tick(active != null);
     handOverIfSlow(workload, ranking);
-    if (handBack.isDue(readyMirror(preferred))) {
+    if (handBack.isDue(readyMirror(preferred), workload)) {
       handOver(index -> index == preferred, false);
     }
     Timing timing = context.timing();

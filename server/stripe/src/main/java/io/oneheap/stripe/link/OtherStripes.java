@@ -163,6 +163,16 @@ public final class OtherStripes {
     return stripes.isKnown();
   }
 
+  /** Returns whether another stripe's active is on the same machine as this address. */
+  public boolean hasActiveBeside(Address own) {
+    for (DialledServer active : actives) {
+      if (active != null && active.address.sharesHostWith(own)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public boolean reaches(int stripe) {
     return actives[stripe] != null;
   }

@@ -1,9 +1,12 @@
 package io.oneheap.stripe.core;
 
+import static io.oneheap.stripe.core.Edits.edits;
+import static io.oneheap.stripe.core.Edits.id;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.protocol.message.Role;
+import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.protocol.operator.Request;
@@ -13,7 +16,9 @@ import io.oneheap.stripe.memory.MemoryDirectory;
 import io.oneheap.stripe.memory.MemoryServer;
 import io.oneheap.stripe.settings.GarbageSettings;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** Three stripes on three machines: where their actives are, and what their servers refuse. */
@@ -46,14 +51,7 @@ class LayoutTest {
 
   @Test
   void anElectionPassesOverAMachineThatHasAnotherStripesActive() {
-    TestHeap two = new TestHeap(Topology.parse("a:1,b:2,c:3/a:4,b:5,c:6"));
-    for (int index = 0; index < 2; index++) {
-      two.stripes.add(
-          new TestStripe(
-              two, index, 1_000_000, ReplicaSettings.DEFAULTS, GarbageSettings.DEFAULTS));
-    }
-    TestStripe first = two.stripe(0);
-    first.pass(SETTLING_MILLIS);
+    TestStripe first = twoStripes().stripe(0);
     assertThat(first.servers.indexOf(first.active())).isZero();
 
     first.failOver();
@@ -72,6 +70,62 @@ class LayoutTest {
 
     stripe.restart(preferred, preferred.directory);
     heap.await(() -> machines().equals(List.of("a", "b", "c")));
+  }
+
+  @Test
+  void aBusyActiveThatHasItsMachineToItselfHandsBackOnlyOnceTheLoadIsLight() {
+    TestStripe first = twoStripes().stripe(0);
+    first.failOver();
+    MemoryServer successor = first.active();
+
+    keepBusy(first, () -> false);
+    assertThat(first.active()).isSameAs(successor);
+
+    first.pass(SETTLING_MILLIS);
+    assertThat(first.servers.indexOf(first.active())).isZero();
+  }
+
+  @Test
+  void aBusyActiveThatSharesItsMachineWithAnotherHandsBack() {
+    TestStripe stripe = heap.stripe(0);
+    stripe.failOver();
+    MemoryServer successor = stripe.active();
+
+    keepBusy(stripe, () -> !successor.core.status().isActive());
+
+    assertThat(successor.core.status().isActive()).isFalse();
+  }
+
+  /** Sends 3,000 batches a second, for as long as a stripe takes to settle. */
+  private static void keepBusy(TestStripe stripe, BooleanSupplier isDone) {
+    stripe.pass(100); // The stripes meet.
+    TestNode node = stripe.node();
+    node.save(edits().create(1, "first"));
+    List<TestNode> pingers = new ArrayList<>();
+    for (MemoryServer server : stripe.servers) { // The role goes only where nodes reach.
+      TestNode pinger = stripe.stranger();
+      pinger.connect(server);
+      pingers.add(pinger);
+    }
+    for (int millis = 0; millis < SETTLING_MILLIS && !isDone.getAsBoolean(); millis += 10) {
+      for (int i = 0; i < 30; i++) {
+        node.publish(edits().set(id(1), "next"));
+      }
+      pingers.forEach(pinger -> pinger.say(ToStripe::ping));
+      stripe.pass(10);
+    }
+    node.hangUp();
+  }
+
+  private static TestHeap twoStripes() {
+    TestHeap two = new TestHeap(Topology.parse("a:1,b:2,c:3/a:4,b:5,c:6"));
+    for (int index = 0; index < 2; index++) {
+      two.stripes.add(
+          new TestStripe(
+              two, index, 1_000_000, ReplicaSettings.DEFAULTS, GarbageSettings.DEFAULTS));
+    }
+    two.stripe(0).pass(SETTLING_MILLIS);
+    return two;
   }
 
   @Test

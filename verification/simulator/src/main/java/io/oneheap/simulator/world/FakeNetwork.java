@@ -23,6 +23,18 @@ public final class FakeNetwork {
 
   private record Impairment(long delayNanos, int lossPercent) {}
 
+  /** What all of a host's connections share. */
+  private static final class Uplink {
+    final long bytesPerSecond;
+    final long queueNanos;
+    long freeAtNanos;
+
+    Uplink(long bytesPerSecond, long queueNanos) {
+      this.bytesPerSecond = bytesPerSecond;
+      this.queueNanos = queueNanos;
+    }
+  }
+
   private static final long RETRANSMIT_NANOS = 200 * World.MILLISECOND;
 
   private final World world;
@@ -31,6 +43,7 @@ public final class FakeNetwork {
   private final Set<String> unpowered = new HashSet<>();
   private final Set<Route> cuts = new HashSet<>();
   private final Map<String, Impairment> impairments = new HashMap<>();
+  private final Map<String, Uplink> uplinks = new HashMap<>();
   private final Map<Route, Long> slowRoutes = new HashMap<>();
   private final Map<Route, Integer> lossyRoutes = new HashMap<>();
   private final Set<FakeSocket> sockets = new LinkedHashSet<>();
@@ -75,6 +88,11 @@ public final class FakeNetwork {
   /** Makes some of what one host sends to another wait to be sent again, as if lost. */
   public void loseOnRoute(String from, String to, int percent) {
     lossyRoutes.put(new Route(from, to), percent);
+  }
+
+  /** Limits what a host sends. A frame that finds a longer queue than this is lost once. */
+  public void limitRate(String host, long bytesPerSecond, long queueNanos) {
+    uplinks.put(host, new Uplink(bytesPerSecond, queueNanos));
   }
 
   public void repair(String host) {
@@ -132,6 +150,18 @@ public final class FakeNetwork {
     }
     boolean lost = world.random().nextInt(100) < impairment.lossPercent;
     return nanos + impairment.delayNanos + (lost ? RETRANSMIT_NANOS : 0);
+  }
+
+  /** Queues a frame on its host's link, and returns how long it takes to leave. */
+  long enqueue(String from, int bytes) {
+    Uplink uplink = uplinks.isEmpty() ? null : uplinks.get(from);
+    if (uplink == null) {
+      return 0;
+    }
+    long waitNanos = Math.max(0, uplink.freeAtNanos - world.nowNanos());
+    long sendNanos = bytes * World.SECOND / uplink.bytesPerSecond;
+    uplink.freeAtNanos = world.nowNanos() + waitNanos + sendNanos;
+    return sendNanos + (waitNanos > uplink.queueNanos ? RETRANSMIT_NANOS : waitNanos);
   }
 
   @Nullable Port port(Address address) {

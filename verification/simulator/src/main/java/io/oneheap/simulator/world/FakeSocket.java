@@ -150,7 +150,8 @@ final class FakeSocket implements Connection {
   }
 
   private void transmit(int bytes, Runnable arrival) {
-    long delayNanos = network.drawDelayNanos(process.host(), peerHost);
+    long delayNanos =
+        network.enqueue(process.host(), bytes) + network.drawDelayNanos(process.host(), peerHost);
     packets.add(new Packet(world.nowNanos() + delayNanos, bytes, arrival));
     if (!pumping) {
       pumping = true;
