@@ -17,6 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 class WarmUpIT {
   private static final int SESSIONS = 500;
   private static final String NO_LIMIT = "--oneheap.session.warm-up=1h";
+  private static final String LOG_READINESS =
+      "--logging.level.org.springframework.boot.availability=debug";
 
   @Test
   void aBusySitesNewNodeRehearsesBeforeItIsReady_andLeavesNoTrace(@TempDir Path directory)
@@ -48,6 +50,15 @@ class WarmUpIT {
         assertThat(customer.get(early, "/increment")).isEqualTo("3");
         await(() -> logOf(early).contains("Warmed up"));
         assertThat(logOf(early)).as("a customer ends it").containsPattern("with \\d{1,4} made-up");
+      }
+
+      try (SiteNode stopped = SiteNode.launch(servers, SiteNode.JVM, NO_LIMIT, LOG_READINESS)) {
+        awaitWarmUp(stopped);
+        stopped.process().stop();
+        assertThat(logOf(stopped))
+            .as("a node that is shutting down")
+            .contains("to REFUSING_TRAFFIC")
+            .doesNotContain("from REFUSING_TRAFFIC to ACCEPTING_TRAFFIC", "ERROR");
       }
     }
   }

@@ -6,10 +6,12 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
+import org.springframework.boot.SpringApplication.AbandonedRunException;
 import org.springframework.boot.availability.AvailabilityChangeEvent;
 import org.springframework.boot.availability.ReadinessState;
 import org.springframework.context.ApplicationListener;
@@ -32,6 +34,7 @@ public final class WarmUp
 
   private final Supplier<Optional<? extends Practice>> ifWorthwhile;
   private final Duration limit;
+  private final BooleanSupplier isShuttingDown;
   private final AtomicInteger played = new AtomicInteger();
 
   /** Done at the limit too, though the threads may be waiting out an outage. */
@@ -43,9 +46,13 @@ public final class WarmUp
   /** Set once the application's runners, and its listeners for being ready, have returned. */
   private volatile boolean isApplicationSetUp;
 
-  public WarmUp(Supplier<Optional<? extends Practice>> ifWorthwhile, Duration limit) {
+  public WarmUp(
+      Supplier<Optional<? extends Practice>> ifWorthwhile,
+      Duration limit,
+      BooleanSupplier isShuttingDown) {
     this.ifWorthwhile = ifWorthwhile;
     this.limit = limit;
+    this.isShuttingDown = isShuttingDown;
   }
 
   public boolean isUnderWay() {
@@ -106,9 +113,18 @@ public final class WarmUp
 
   @Override
   public void onApplicationEvent(AvailabilityChangeEvent<?> event) {
-    if (isStarted && event.getState().equals(ReadinessState.ACCEPTING_TRAFFIC)) {
-      isApplicationSetUp = true;
+    if (!event.getState().equals(ReadinessState.ACCEPTING_TRAFFIC)) {
+      return;
+    }
+    boolean endsTheStart = !isApplicationSetUp;
+    isApplicationSetUp = true;
+    if (isStarted) {
       ended.join();
+    }
+    if (endsTheStart && hasPractice && isShuttingDown.getAsBoolean()) {
+      // The event would undo the shutdown's refusal of traffic, and only an exception stops it.
+      LOG.info("Abandoning the start, since this node was shut down during its warm-up");
+      throw new AbandonedRunException();
     }
   }
 

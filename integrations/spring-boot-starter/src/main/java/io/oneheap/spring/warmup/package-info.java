@@ -6,7 +6,8 @@
  * least 500 live sessions first serves made-up visitors, and reads some real sessions with no lock.
  * That ends after a fixed number of requests, at {@code oneheap.session.warm-up}, or when a real
  * request finds its session here. Meanwhile the port is open and liveness is correct, but readiness
- * and the health indicator say {@code OUT_OF_SERVICE}.
+ * and the health indicator say {@code OUT_OF_SERVICE}. A node that is shut down meanwhile never
+ * reports ready: {@code SpringApplication.run} throws {@code AbandonedRunException}.
  *
  * <p>None of the application's filters, controllers or listeners runs, and no session of its own
  * changes or counts as accessed. The classes of the attributes that are read are initialised, but
