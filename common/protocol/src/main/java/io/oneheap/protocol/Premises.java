@@ -5,8 +5,11 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What must be true for a batch to take effect.
@@ -16,10 +19,16 @@ import java.util.zip.CRC32C;
  *     only ever written under its own lock.
  * @param locks the write locks that the batch was published under
  * @param unseen changes that the batch overwrites though its writer never saw them. The active logs
- *     only those that no lock excuses, and any of those refuses the batch.
+ *     only the first that no lock excuses, which refuses the batch.
+ * @param sharesLocks whether the locks of those are written once, as {@link LockLists}. That needs
+ *     level 3.
  */
 public record Premises(
-    List<Long> dependencies, List<Base> bases, List<Long> locks, List<Unseen> unseen) {
+    List<Long> dependencies,
+    List<Base> bases,
+    List<Long> locks,
+    List<Unseen> unseen,
+    boolean sharesLocks) {
   public static final Premises NONE = new Premises(List.of(), List.of());
 
   /** Stands for the stamp of a copy that the node knows to be out of date. */
@@ -28,11 +37,19 @@ public record Premises(
   /** Stands for all of an object's slots. It is above the number of any one. */
   public static final int ALL_SLOTS = (1 << 27) - 1;
 
+  /** Stands in place of the number of unseen changes, which is never 0 where it is written. */
+  private static final int LISTS_FOLLOW = 0;
+
   private static final int FEW_LOCKS = 16;
   private static final int MAX_SLOT_CODE = 2 * ALL_SLOTS + 1;
 
   public Premises(List<Long> dependencies, List<Base> bases) {
     this(dependencies, bases, List.of(), List.of());
+  }
+
+  public Premises(
+      List<Long> dependencies, List<Base> bases, List<Long> locks, List<Unseen> unseen) {
+    this(dependencies, bases, locks, unseen, false);
   }
 
   /** How much of an object a write relies on. The order is part of the wire and disk formats. */
@@ -83,7 +100,22 @@ public record Premises(
    * Changes to a slot, or to {@link #ALL_SLOTS}, after a stamp. The one that the batch overwrites
    * must have been made under such a lock.
    */
-  public record Unseen(long id, int slot, long afterStamp, List<Long> locks) {}
+  public record Unseen(long id, int slot, long afterStamp, List<Long> locks) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Unseen that
+          && id == that.id
+          && slot == that.slot
+          && afterStamp == that.afterStamp
+          && Objects.equals(locks, that.locks);
+    }
+
+    /** Leaves out the locks, which may be thousands. */
+    @Override
+    public int hashCode() {
+      return Objects.hash(id, slot, afterStamp);
+    }
+  }
 
   /** Returns whether a batch with the first locks was made under one of the second. */
   public static boolean shareALock(Collection<Long> ofBatch, List<Long> held) {
@@ -121,6 +153,18 @@ public record Premises(
     }
   }
 
+  /** Returns how many bytes {@link #write} takes, or some number past the limit of a batch. */
+  public int measure(Output scratch) {
+    scratch.clear();
+    if (unseen.isEmpty()) {
+      return write(scratch).size();
+    }
+    boolean fits = scratch.writeWithin(Limits.BATCH_BYTES, () -> write(scratch));
+    int size = fits ? scratch.size() : Limits.BATCH_BYTES + 1;
+    scratch.clear(); // That lets a long array go.
+    return size;
+  }
+
   public Output write(Output out) {
     writeAll(out, dependencies);
     out.writeVar(bases.size());
@@ -138,17 +182,30 @@ public record Premises(
     for (int i = 0; i < locks.size(); i++) {
       out.writeVar(locks.get(i) ^ firstId(bases));
     }
-    if (unseen.isEmpty()) {
-      return out;
+    if (!unseen.isEmpty()) {
+      writeUnseen(out);
+    }
+    return out;
+  }
+
+  private void writeUnseen(Output out) {
+    LockLists lists = new LockLists();
+    if (sharesLocks) {
+      unseen.forEach(change -> lists.share(change.locks));
+      lists.write(out.writeVar(LISTS_FOLLOW));
     }
     out.writeVar(unseen.size());
     for (Unseen change : unseen) {
       out.writeVar(change.id)
           .writeVar(2L * change.slot) // The lowest bit is unused. Stored logs may have it set.
           .writeVar(change.afterStamp);
-      writeAll(out, change.locks);
+      if (sharesLocks) {
+        out.writeVar(lists.numberOf(change.locks));
+      } else {
+        out.writeVar(change.locks.size());
+        change.locks.forEach(out::writeVar);
+      }
     }
-    return out;
   }
 
   /**
@@ -186,8 +243,20 @@ public record Premises(
     List<Base> bases = readBases(in);
     int locksAndFlag = in.readInt((int) Math.min(Limits.BATCH_BYTES, 2L * in.remaining()));
     List<Long> locks = readNumbers(in, locksAndFlag / 2, firstId(bases));
-    return new Premises(
-        dependencies, bases, locks, locksAndFlag % 2 == 0 ? List.of() : readUnseen(in));
+    if (locksAndFlag % 2 == 0) {
+      return new Premises(dependencies, bases, locks, List.of());
+    }
+    int count = in.readCount(Integer.MAX_VALUE);
+    if (count != LISTS_FOLLOW) {
+      LockLists lists = new LockLists();
+      return new Premises(
+          dependencies, bases, locks, readUnseen(in, count, () -> lists.share(readAll(in))));
+    }
+    List<? extends List<Long>> lists = LockLists.read(in);
+    List<Unseen> unseen =
+        readUnseen(
+            in, in.readCount(Integer.MAX_VALUE), () -> lists.get(in.readInt(lists.size() - 1)));
+    return new Premises(dependencies, bases, locks, unseen, true);
   }
 
   private static List<Base> readBases(Input in) {
@@ -217,12 +286,12 @@ public record Premises(
     return new Base(id, stamp, scope, digest);
   }
 
-  private static List<Unseen> readUnseen(Input in) {
+  private static List<Unseen> readUnseen(Input in, int count, Supplier<List<Long>> readLocks) {
     List<Unseen> unseen = new ArrayList<>();
-    for (int left = in.readCount(Integer.MAX_VALUE); left > 0; left--) {
+    for (int left = count; left > 0; left--) {
       long id = Ids.read(in);
       int code = in.readInt(MAX_SLOT_CODE);
-      unseen.add(new Unseen(id, code / 2, in.readVar(), readAll(in)));
+      unseen.add(new Unseen(id, code / 2, in.readVar(), readLocks.get()));
     }
     return List.copyOf(unseen);
   }

@@ -5,6 +5,7 @@ import io.oneheap.node.object.Batch;
 import io.oneheap.node.object.Dependencies;
 import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.HeldLock;
 import io.oneheap.node.object.Slots;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,6 +104,12 @@ public final class Parents {
 
   private int publicationsSeen;
 
+  /** The last result of {@link #withTheirWriteLocks}, and the chains that it joins. */
+  private @Nullable HeldLock joined;
+
+  private @Nullable HeldLock joinedOwn;
+  private List<HeldLock> joinedChains = List.of();
+
   Parents(Strand task) {
     this.task = task;
   }
@@ -188,6 +195,38 @@ public final class Parents {
     return links.isEmpty()
         ? List.of()
         : links.stream().map(this::strandOf).filter(Objects::nonNull).toList();
+  }
+
+  /** Returns the write locks of the task and its parents. Its writes share that chain. */
+  public @Nullable HeldLock withTheirWriteLocks() {
+    HeldLock own = task.holds.writeLocks();
+    List<HeldLock> chains = new ArrayList<>(links.size());
+    for (Strand parent : strands()) {
+      HeldLock chain = parent.holds.writeLocks();
+      if (chain != null) {
+        chains.add(chain);
+      }
+    }
+    if (!areJoined(own, chains)) {
+      joinedOwn = own;
+      joinedChains = chains;
+      joined = own;
+      for (HeldLock chain : chains) {
+        for (HeldLock lock = chain; lock != null; lock = lock.outer()) {
+          joined = new HeldLock(lock.id(), lock.before(), joined);
+        }
+      }
+    }
+    return joined;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing two chains would walk them.
+  private boolean areJoined(@Nullable HeldLock own, List<HeldLock> chains) {
+    boolean same = own == joinedOwn && chains.size() == joinedChains.size();
+    for (int i = 0; same && i < chains.size(); i++) {
+      same = chains.get(i) == joinedChains.get(i);
+    }
+    return same;
   }
 
   public boolean any(Predicate<Strand> test) {

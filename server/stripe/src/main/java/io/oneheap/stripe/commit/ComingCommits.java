@@ -27,7 +27,10 @@ final class ComingCommits {
     }
   }
 
-  /** Does {@link LockHistory#underOtherLocks} as if they had been applied. */
+  /**
+   * Does {@link LockHistory#underOtherLocks} as if they had been applied. It gives only the first,
+   * since one refuses the batch.
+   */
   List<Unseen> underOtherLocks(Premises premises) {
     LockLog coming = new LockLog(0);
     premises.unseen().stream()
@@ -52,7 +55,7 @@ final class ComingCommits {
                         .store()
                         .locks(change.id())
                         .cover(change.id(), change.afterStamp(), change.locks()));
-    return Stream.concat(byHistory.stream(), beyondHistory).distinct().toList();
+    return Stream.concat(byHistory.stream(), beyondHistory).limit(1).toList();
   }
 
   /**

@@ -3,6 +3,7 @@ package io.oneheap.stripe.commit;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Premises.Unseen;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges one {@link Unseen} by its object's changes, newest first. Only the last change to each
@@ -11,8 +12,11 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 final class Inquiry {
   final Unseen unseen;
 
-  /** The bits of the slots whose last changes have been met, by their run. */
-  private final Int2IntOpenHashMap met = new Int2IntOpenHashMap(1);
+  /** If all slots are in question: the bits of those whose last changes have been met, by run. */
+  private final @Nullable Int2IntOpenHashMap met;
+
+  /** If one slot is: whether its last change has been met. */
+  private boolean hasMetItsSlot;
 
   /** Whether one slot is in question, of an object that is never resized. */
   private final boolean needsOneChange;
@@ -24,6 +28,7 @@ final class Inquiry {
 
   Inquiry(Unseen unseen, boolean isFixedInSize) {
     this.unseen = unseen;
+    this.met = unseen.slot() == Premises.ALL_SLOTS ? new Int2IntOpenHashMap(1) : null;
     this.needsOneChange = isFixedInSize && unseen.slot() != Premises.ALL_SLOTS;
   }
 
@@ -41,11 +46,14 @@ final class Inquiry {
 
   private boolean isLastChange(long group) {
     int run = ChangedSlots.runOf(group);
-    int bits = (int) group & ~met.get(run);
-    if (unseen.slot() != Premises.ALL_SLOTS) {
+    if (met == null) {
       long wanted = ChangedSlots.groupOf(unseen.slot());
-      bits &= ChangedSlots.runOf(wanted) == run ? (int) wanted : 0;
+      boolean isLast =
+          !hasMetItsSlot && ChangedSlots.runOf(wanted) == run && (int) (wanted & group) != 0;
+      hasMetItsSlot |= isLast;
+      return isLast;
     }
+    int bits = (int) group & ~met.get(run);
     if (bits != 0) {
       met.put(run, met.get(run) | bits);
     }

@@ -25,11 +25,14 @@ final class ObjectInquiries {
   }
 
   /** Hears of a {@link ChangedSlots group} that a batch has changed under these locks. */
+  @SuppressWarnings("ReferenceEquality") // Neighbours share their list, which may be long.
   void hear(long stamp, long group, Collection<Long> locks) {
     lastChange = Math.max(lastChange, stamp);
     boolean concernsAll = group == ChangedSlots.RESIZE || group == ChangedSlots.UNLISTED;
     int[] runs =
         concernsAll ? open.keySet().toIntArray() : new int[] {ChangedSlots.runOf(group), EVERY_RUN};
+    List<Long> compared = List.of();
+    boolean hasRightLock = false;
     for (int run : runs) {
       List<Inquiry> inquiries = open.get(run);
       if (inquiries == null) {
@@ -37,7 +40,11 @@ final class ObjectInquiries {
       }
       for (Inquiry inquiry : inquiries) {
         if (stamp > inquiry.unseen.afterStamp()) {
-          inquiry.hear(group, Premises.shareALock(locks, inquiry.unseen.locks()));
+          if (inquiry.unseen.locks() != compared) {
+            compared = inquiry.unseen.locks();
+            hasRightLock = Premises.shareALock(locks, compared);
+          }
+          inquiry.hear(group, hasRightLock);
         }
       }
       if (inquiries.removeIf(inquiry -> inquiry.isClosed) && inquiries.isEmpty()) {

@@ -170,6 +170,7 @@ public final class TurnedAwayBatches {
         List.of(),
         bases,
         bases.isEmpty() && share.editsOnlyBuckets() ? List.of() : batch.writeLocks,
-        share.premises.unseen());
+        share.premises.unseen(),
+        share.premises.sharesLocks());
   }
 }

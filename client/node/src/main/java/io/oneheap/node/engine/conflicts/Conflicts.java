@@ -83,7 +83,7 @@ public final class Conflicts {
     if (draft == null || !draft.mayNotSuit(version)) {
       return null;
     }
-    Supplier<HeapException> refusal = check(strand, handle, draft, new ArrayList<>(0));
+    Supplier<HeapException> refusal = check(strand, handle, draft, new Questions());
     if (refusal == null) {
       draft.suits(version);
     }
@@ -215,16 +215,7 @@ public final class Conflicts {
 
   /** Returns the write locks of a strand, and of those whose task it runs. */
   public static @Nullable HeldLock writeLocksOf(Strand strand) {
-    HeldLock all = strand.holds.writeLocks();
-    if (!strand.isTask()) {
-      return all;
-    }
-    for (Strand parent : strand.parents.strands()) {
-      for (HeldLock lock = parent.holds.writeLocks(); lock != null; lock = lock.outer()) {
-        all = new HeldLock(lock.id(), lock.before(), all);
-      }
-    }
-    return all;
+    return strand.isTask() ? strand.parents.withTheirWriteLocks() : strand.holds.writeLocks();
   }
 
   public static List<Base> basesOf(Strand strand) {

@@ -60,6 +60,16 @@ final class ObjectCheck implements Edit.Finder {
   private final Collection<Unseen> unseen;
   private final List<Reader> readers = new ArrayList<>(1);
 
+  /** The last chain of locks that was listed, and its ids. Most writes have the same. */
+  private @Nullable HeldLock listed;
+
+  private List<Long> listedIds = List.of();
+
+  /** The last change for which that chain was sifted, and the locks that were taken after it. */
+  private @Nullable Change siftedFor;
+
+  private List<Long> siftedIds = List.of();
+
   /** Adds to {@code unseen} the missed changes whose locks only the stripe knows. */
   ObjectCheck(
       Cache cache,
@@ -140,7 +150,7 @@ final class ObjectCheck implements Edit.Finder {
       }
       for (Change gap : recent.gaps(handle, slot)) {
         if (!reader.saw(gap) && !cover(slot, gap, basis)) {
-          askStripe(slot, gap.afterStamp(), HeldLock.ids(basis.locks(), lock -> true));
+          askStripe(slot, gap.afterStamp(), locksOf(basis));
         }
       }
       missed = findUndated(reader, slot, basis);
@@ -162,7 +172,7 @@ final class ObjectCheck implements Edit.Finder {
     if (read == null) {
       return null;
     }
-    List<Long> locks = HeldLock.ids(basis.locks(), lock -> true);
+    List<Long> locks = locksOf(basis);
     Horizon written = caller.reads.shippedWrites.lastAnswer(handle.id(), slot);
     boolean mayBeOwn =
         (written != null && slot == Edit.ANY_SLOT)
@@ -213,7 +223,7 @@ final class ObjectCheck implements Edit.Finder {
     }
     KeptVersion kept = older.version();
     if (kept == null) {
-      askStripe(slot, older.stamp(), HeldLock.ids(basis.locks(), lock -> true));
+      askStripe(slot, older.stamp(), locksOf(basis));
       return null;
     } else if (isSame(kept.get(cache.handles::find), basis.version(), slot, handle.scope)) {
       return null;
@@ -252,7 +262,7 @@ final class ObjectCheck implements Edit.Finder {
           : batch.publishedAt <= answered.time();
     }
     // One invalidation may stand for that write and for later ones.
-    askIfChanged(slot, answered.stamp(), HeldLock.ids(basis.locks(), lock -> true));
+    askIfChanged(slot, answered.stamp(), locksOf(basis));
     return true;
   }
 
@@ -260,15 +270,15 @@ final class ObjectCheck implements Edit.Finder {
    * Returns whether an unsaved run names a lock that the writer holds. No call is open under that
    * lock, so the run either has been answered, or repeats a declined call and will be refused.
    */
-  private static boolean isStaleRun(@Nullable Batch batch, Edit.Basis basis) {
+  private boolean isStaleRun(@Nullable Batch batch, Edit.Basis basis) {
     return batch != null
         && batch.isRun
         && !batch.isSettled()
-        && Premises.shareALock(batch.writeLocks, HeldLock.ids(basis.locks(), lock -> true));
+        && Premises.shareALock(batch.writeLocks, locksOf(basis));
   }
 
   private boolean isExcused(Change change, int slot, Edit.Basis basis) {
-    List<Long> locks = HeldLock.ids(basis.locks(), lock -> cameBefore(change, lock));
+    List<Long> locks = locksAfter(change, basis);
     if (locks.isEmpty()) {
       return false;
     } else if (change.batch() != null) {
@@ -283,6 +293,26 @@ final class ObjectCheck implements Edit.Finder {
     Batch batch = change.batch();
     return lock.before().covers(change)
         || (batch != null && batch.publishedAt <= lock.before().time());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing two chains would walk them.
+  private List<Long> locksOf(Edit.Basis basis) {
+    if (basis.locks() != listed) {
+      listed = basis.locks();
+      listedIds = HeldLock.ids(listed, lock -> true);
+      siftedFor = null;
+    }
+    return listedIds;
+  }
+
+  private List<Long> locksAfter(Change change, Edit.Basis basis) {
+    if (locksOf(basis).isEmpty()) {
+      return List.of();
+    } else if (!change.equals(siftedFor)) {
+      siftedFor = change;
+      siftedIds = HeldLock.ids(basis.locks(), lock -> cameBefore(change, lock));
+    }
+    return siftedIds;
   }
 
   private void askIfChanged(int slot, long afterStamp, List<Long> locks) {
