@@ -345,4 +345,18 @@
       <disallow pkg="io.oneheap.agent"/>
     </subpackage>
   </subpackage>
+  <!-- support < output < socket < session -->
+  <subpackage name="spring">
+    <subpackage name="support">
+      <disallow pkg="io.oneheap.spring"/>
+    </subpackage>
+    <subpackage name="output">
+      <allow pkg="io\.oneheap\.spring\.(support|output)" regex="true"/>
+      <disallow pkg="io.oneheap.spring"/>
+    </subpackage>
+    <subpackage name="socket">
+      <allow pkg="io\.oneheap\.spring\.(support|output|socket)" regex="true"/>
+      <disallow pkg="io.oneheap.spring"/>
+    </subpackage>
+  </subpackage>
 </import-control>

@@ -1,5 +1,7 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.spring.output.Fence;
+import io.oneheap.spring.output.ResponseGate;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.ServletRequest;

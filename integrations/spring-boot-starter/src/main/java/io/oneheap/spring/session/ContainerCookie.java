@@ -2,6 +2,7 @@ package io.oneheap.spring.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.oneheap.spring.output.ServletContainer;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletRequest;

@@ -1,6 +1,7 @@
 package io.oneheap.spring.session;
 
 import io.oneheap.FrameworkHooks.Results;
+import io.oneheap.spring.support.WeakIdentityMap;
 import java.lang.ref.WeakReference;
 import java.util.Queue;
 import java.util.Set;
@@ -46,7 +47,7 @@ final class EarlyResults implements Results {
     if (Visits.HAS_SPRING_WEB && deferred instanceof DeferredResult<?> it && !it.isSetOrExpired()) {
       Owed owed = byResult.computeIfAbsent(deferred, Owed::new);
       Consumer<Throwable> fail = cause -> owed.saves.add(CompletableFuture.failedFuture(cause));
-      new Senders(visits, owed.saves::add, owed.own.get(), fail).followWholeBlock();
+      new SendingVisits(visits, owed.saves::add, owed.own.get(), fail).followWholeBlock();
       try {
         followStaged(owed);
       } catch (RuntimeException e) {

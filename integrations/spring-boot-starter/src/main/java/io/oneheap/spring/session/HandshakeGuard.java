@@ -1,6 +1,7 @@
 package io.oneheap.spring.session;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.spring.socket.SavingSockets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,7 @@ final class HandshakeGuard implements BeanPostProcessor, HandshakeInterceptor {
     WebSocketHandler handler = endpoint.getWebSocketHandler();
     if (!(handler instanceof SavingSockets)) {
       new DirectFieldAccessor(endpoint)
-          .setPropertyValue("wsHandler", new SavingSockets(handler, store));
+          .setPropertyValue("wsHandler", new SavingSockets(handler, () -> store.get().outlets()));
     }
   }
 

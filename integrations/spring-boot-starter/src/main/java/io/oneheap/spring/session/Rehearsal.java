@@ -8,6 +8,7 @@ import io.oneheap.Heap;
 import io.oneheap.spring.stored.StoredSession;
 import io.oneheap.spring.stored.sample.Cart;
 import io.oneheap.spring.stored.sample.Stock;
+import io.oneheap.spring.support.Chores;
 import io.oneheap.spring.warmup.Practice;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.ServletException;

@@ -3,6 +3,7 @@ package io.oneheap.spring.session;
 import io.oneheap.CollectedException;
 import io.oneheap.spring.stored.SessionTable;
 import io.oneheap.spring.stored.StoredSession;
+import io.oneheap.spring.support.Chores;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

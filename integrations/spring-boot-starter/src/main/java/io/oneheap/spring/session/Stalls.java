@@ -1,5 +1,6 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.spring.support.Chores;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 

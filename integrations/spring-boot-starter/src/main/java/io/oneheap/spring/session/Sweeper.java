@@ -3,6 +3,7 @@ package io.oneheap.spring.session;
 import io.oneheap.spring.stored.StoredSession;
 import io.oneheap.spring.stored.Timetable;
 import io.oneheap.spring.stored.Timetable.Entry;
+import io.oneheap.spring.support.Chores;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;

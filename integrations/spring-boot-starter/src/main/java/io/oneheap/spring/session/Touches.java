@@ -6,6 +6,7 @@ import io.oneheap.FrameworkHooks;
 import io.oneheap.FrameworkHooks.Situation;
 import io.oneheap.spring.stored.SessionTable;
 import io.oneheap.spring.stored.StoredSession;
+import io.oneheap.spring.support.Chores;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

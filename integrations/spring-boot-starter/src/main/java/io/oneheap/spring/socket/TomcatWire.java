@@ -1,4 +1,4 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.socket;
 
 import jakarta.websocket.CloseReason;
 import jakarta.websocket.CloseReason.CloseCodes;

@@ -1,4 +1,4 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.support;
 
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a value for as long as its key lives. A value must not refer to its key. Thread-safe. */
-final class WeakIdentityMap<V> {
+public final class WeakIdentityMap<V> {
   private final Map<Object, V> values = new ConcurrentHashMap<>();
   private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
 
@@ -46,23 +46,23 @@ final class WeakIdentityMap<V> {
     }
   }
 
-  @Nullable V get(Object key) {
+  public @Nullable V get(Object key) {
     purge();
     return values.get(new Probe(key));
   }
 
-  V computeIfAbsent(Object key, Supplier<V> value) {
+  public V computeIfAbsent(Object key, Supplier<V> value) {
     V known = get(key);
     return known != null ? known : values.computeIfAbsent(keep(key), same -> value.get());
   }
 
-  void put(Object key, V value) {
+  public void put(Object key, V value) {
     if (!value.equals(get(key))) {
       values.put(keep(key), value);
     }
   }
 
-  void remove(Object key) {
+  public void remove(Object key) {
     values.remove(new Probe(key));
   }
 

@@ -1,4 +1,4 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.output;
 
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * container then reuses both for other requests. So the fence closes when such a request completes,
  * which is before that reuse. It never closes for a request that has not failed.
  */
-final class Fence implements AsyncListener {
+public final class Fence implements AsyncListener {
   private static final String CLOSED =
       "This request has ended with an error, since its changes to its session could not be saved."
           + " The client should ask again.";
@@ -41,7 +41,8 @@ final class Fence implements AsyncListener {
   private volatile boolean isClosed;
   private volatile @Nullable Thread admitted;
 
-  interface Call<T extends @Nullable Object, E extends Throwable> {
+  /** One call on the container, or what stands in for it once the fence is closed. */
+  public interface Call<T extends @Nullable Object, E extends Throwable> {
     T run() throws E;
   }
 
@@ -49,12 +50,12 @@ final class Fence implements AsyncListener {
     @Nullable Object to(Method method, Object @Nullable [] arguments) throws Throwable;
   }
 
-  Fence(BooleanSupplier hasFailed) {
+  public Fence(BooleanSupplier hasFailed) {
     this.hasFailed = hasFailed;
   }
 
   /** Until now nothing could end the request under a call, so none was counted. */
-  synchronized void beginAsync() {
+  public synchronized void beginAsync() {
     atAsync.forEach(Runnable::run);
     atAsync.clear();
     isAsync = true;
@@ -71,7 +72,7 @@ final class Fence implements AsyncListener {
   }
 
   /** Lets this thread through, or no longer. The container must be running the request on it. */
-  void admit(boolean admits) {
+  public void admit(boolean admits) {
     admitted = admits ? Thread.currentThread() : null;
   }
 
@@ -79,7 +80,7 @@ final class Fence implements AsyncListener {
     return isEnding && !isAdmitted();
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return isClosed && !isAdmitted();
   }
 
@@ -88,8 +89,8 @@ final class Fence implements AsyncListener {
   }
 
   /** The container keeps its objects for this request until {@code call} has returned. */
-  <T extends @Nullable Object, E extends Throwable> T pass(Call<T, E> call, Call<T, E> ifClosed)
-      throws E {
+  public <T extends @Nullable Object, E extends Throwable> T pass(
+      Call<T, E> call, Call<T, E> ifClosed) throws E {
     if (!isAsync) {
       return call.run();
     } else if (!enter()) {
@@ -123,7 +124,7 @@ final class Fence implements AsyncListener {
   }
 
   /** Runs {@code ending} once no call is under way: now, or on the thread of the last one. */
-  void endWhenIdle(Runnable ending) {
+  public void endWhenIdle(Runnable ending) {
     synchronized (this) {
       isEnding = true;
       if (!inside.isEmpty()) {
@@ -140,7 +141,7 @@ final class Fence implements AsyncListener {
     closeIfFailed();
   }
 
-  synchronized void closeIfFailed() {
+  public synchronized void closeIfFailed() {
     isClosed = hasFailed.getAsBoolean();
     long deadline = System.nanoTime() + PATIENCE_NANOS;
     try {

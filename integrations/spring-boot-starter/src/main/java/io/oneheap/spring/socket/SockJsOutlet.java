@@ -1,5 +1,7 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.socket;
 
+import io.oneheap.spring.output.ResponseGate;
+import io.oneheap.spring.output.Senders;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,15 +14,16 @@ import org.springframework.http.server.ServletServerHttpRequest;
  * for them. Once one of those has failed, so does each response. Thread-safe.
  */
 final class SockJsOutlet {
+  private final Requests requests;
   private final Senders senders;
   private final List<CompletableFuture<?>> owed = new ArrayList<>(0);
 
   /** That of the latest request, which may lead to the session. */
   private WeakReference<@Nullable ResponseGate> gate = new WeakReference<>(null);
 
-  SockJsOutlet(Visits visits) {
-    senders =
-        new Senders(visits, this::owe, null, cause -> owe(CompletableFuture.failedFuture(cause)));
+  SockJsOutlet(Requests requests) {
+    this.requests = requests;
+    senders = requests.senders(this::owe, cause -> owe(CompletableFuture.failedFuture(cause)));
   }
 
   Senders senders() {
@@ -37,12 +40,14 @@ final class SockJsOutlet {
   }
 
   synchronized void fetchedBy(Object request) {
-    if (request instanceof ServletServerHttpRequest servlet
-        && servlet.getServletRequest().getAttribute(Exchange.ATTRIBUTE)
-            instanceof Exchange exchange) {
-      gate = new WeakReference<>(exchange.gate());
+    ResponseGate fetching =
+        request instanceof ServletServerHttpRequest servlet
+            ? requests.gateOf(servlet.getServletRequest())
+            : null;
+    if (fetching != null) {
+      gate = new WeakReference<>(fetching);
       forgetSaved();
-      owed.forEach(exchange.gate()::holdBackIfOpen);
+      owed.forEach(fetching::holdBackIfOpen);
     }
   }
 

@@ -1,16 +1,16 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.output;
 
-import static io.oneheap.spring.session.ServletContainer.call;
+import static io.oneheap.spring.output.ServletContainer.call;
 
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.ServletResponseWrapper;
 
 /** A forward drops the output so far. Jetty does that behind the wrappers of its response. */
-final class JettyOutput {
+public final class JettyOutput {
   private final ServletResponse response;
   private boolean wasOpen;
 
-  JettyOutput(ServletResponse response) {
+  public JettyOutput(ServletResponse response) {
     this.response = response;
   }
 

@@ -1,6 +1,6 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.output;
 
-import io.oneheap.spring.session.ResponseGate.Step;
+import io.oneheap.spring.output.ResponseGate.Step;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  * all that follows, until that request has saved. The task cannot wait for that, since the request
  * may be waiting for it. Thread-safe.
  */
-final class Relay {
+public final class Relay {
   private static final CompletableFuture<?> IDLE = CompletableFuture.completedFuture(true);
 
   private final Executor threads;
@@ -45,18 +45,18 @@ final class Relay {
 
   private final AtomicLong resets = new AtomicLong();
 
-  Relay(Executor threads, Duration limit) {
+  public Relay(Executor threads, Duration limit) {
     this.threads = threads;
     this.limit = limit;
   }
 
-  boolean isHoldingBack() {
+  public boolean isHoldingBack() {
     return isInUse && !last.isDone();
   }
 
   /** Runs {@code work} once all that is held back has been sent, or cannot be. */
   @SuppressWarnings("FutureReturnValueIgnored") // Late work fails only if the request has ended.
-  void afterwards(Runnable work) {
+  public void afterwards(Runnable work) {
     if (isHoldingBack()) {
       last.whenCompleteAsync((nothing, failure) -> work.run(), threads);
     } else {
@@ -90,7 +90,7 @@ final class Relay {
   }
 
   /** Lets no later output pass before {@code save}, and none at all if that fails. */
-  synchronized void holdBackUntil(CompletableFuture<?> save, Consumer<Throwable> ifFailed) {
+  public synchronized void holdBackUntil(CompletableFuture<?> save, Consumer<Throwable> ifFailed) {
     commits = holdsCommit();
     last =
         CompletableFuture.allOf(last, save)
@@ -105,7 +105,7 @@ final class Relay {
   }
 
   /** The step commits the response if {@code room} bytes or more are then held back. */
-  void send(int length, int room, Step now, Supplier<Step> later) throws IOException {
+  public void send(int length, int room, Step now, Supplier<Step> later) throws IOException {
     if (!isInUse) {
       now.run();
       return;

@@ -1,4 +1,4 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.support;
 
 import java.time.Duration;
 import java.util.List;
@@ -10,33 +10,33 @@ import org.apache.commons.logging.LogFactory;
 import org.springframework.scheduling.concurrent.CustomizableThreadFactory;
 
 /** Background work, each piece on a daemon thread of its own. Closing interrupts them. */
-final class Chores implements AutoCloseable {
+public final class Chores implements AutoCloseable {
   private static final Log LOG = LogFactory.getLog(Chores.class);
 
   private final ExecutorService threads;
   private final List<Runnable> atClose = new CopyOnWriteArrayList<>();
 
   /** One round of work. */
-  interface Chore {
+  public interface Chore {
     void run() throws InterruptedException;
   }
 
-  Chores(String threadName) {
+  public Chores(String threadName) {
     CustomizableThreadFactory factory = new CustomizableThreadFactory(threadName + "-");
     factory.setDaemon(true);
     threads = Executors.newCachedThreadPool(factory);
   }
 
-  ExecutorService threads() {
+  public ExecutorService threads() {
     return threads;
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return threads.isShutdown();
   }
 
   /** Runs a chore again and again, with a pause in between, and logs the first of its failures. */
-  void repeat(String what, Duration pause, Chore chore) {
+  public void repeat(String what, Duration pause, Chore chore) {
     threads.execute(
         () -> {
           try {
@@ -61,7 +61,7 @@ final class Chores implements AutoCloseable {
     }
   }
 
-  void atClose(Runnable action) {
+  public void atClose(Runnable action) {
     atClose.add(action);
   }
 

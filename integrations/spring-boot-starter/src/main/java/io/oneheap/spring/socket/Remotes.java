@@ -1,6 +1,8 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.socket;
 
-import io.oneheap.spring.session.ResponseGate.Step;
+import io.oneheap.spring.output.ResponseGate.Step;
+import io.oneheap.spring.output.Senders;
+import io.oneheap.spring.support.WeakIdentityMap;
 import jakarta.websocket.Session;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,7 +25,7 @@ final class Remotes {
   /** Set while a message leaves that has followed its sender already. */
   private static final ThreadLocal<Boolean> HAS_FOLLOWED = ThreadLocal.withInitial(() -> false);
 
-  private final Visits visits;
+  private final Requests requests;
   private final Duration limit;
 
   /** How the names of the classes begin, for each container whose frames are held back. */
@@ -32,8 +34,8 @@ final class Remotes {
   /** A remote endpoint that the node has dialled has none. */
   private final WeakIdentityMap<Senders> byRemote = new WeakIdentityMap<>();
 
-  Remotes(Visits visits, Duration limit) {
-    this.visits = visits;
+  Remotes(Requests requests, Duration limit) {
+    this.requests = requests;
     this.limit = limit;
   }
 
@@ -47,7 +49,7 @@ final class Remotes {
 
   void made(Object remote) {
     if (!isHeld(remote)) {
-      byRemote.put(remote, new Senders(visits, this::await, null, Remotes::refuse));
+      byRemote.put(remote, requests.senders(this::await, Remotes::refuse));
     }
   }
 
@@ -77,9 +79,8 @@ final class Remotes {
 
   /** A request's own thread would wait for itself, as in a snapshot. */
   private void await(CompletableFuture<?> save) {
-    Visit own = visits.current();
     try {
-      save.get(own != null && own.isDispatching() ? 0 : limit.toNanos(), TimeUnit.NANOSECONDS);
+      save.get(requests.isDispatching() ? 0 : limit.toNanos(), TimeUnit.NANOSECONDS);
     } catch (ExecutionException e) {
       refuse(e);
     } catch (TimeoutException e) {

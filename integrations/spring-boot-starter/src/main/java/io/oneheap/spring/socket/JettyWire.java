@@ -1,4 +1,4 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.socket;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,4 +1,4 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.output;
 
 import jakarta.servlet.ReadListener;
 import jakarta.servlet.WriteListener;

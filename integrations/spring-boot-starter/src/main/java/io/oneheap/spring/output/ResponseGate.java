@@ -1,4 +1,4 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.output;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -27,13 +28,11 @@ import org.jspecify.annotations.Nullable;
  * dispatcher may be waiting for that thread. So its output is put off, and the dispatcher sends it
  * at its next save.
  */
-final class ResponseGate {
+public final class ResponseGate {
   static final long MOST_BYTES_PUT_OFF = 16 << 20;
 
-  private final Visit visit;
-  private final Visits visits;
+  private final GatedRequest request;
   private final Fence fence;
-  private final AsyncPhase async;
   private final Runnable save;
   private final JettyOutput jetty;
   private final Duration limit;
@@ -53,26 +52,29 @@ final class ResponseGate {
   private long queuedBytes;
 
   /** One call on the container's response. */
-  interface Step {
+  public interface Step {
     void run() throws IOException;
   }
 
   /** One call of a listener of the program's. */
-  interface Callback<E extends Exception> {
+  public interface Callback<E extends Exception> {
     void run() throws E;
   }
 
-  ResponseGate(
-      Visit visit, Fence fence, AsyncPhase async, Runnable save, JettyOutput jetty, Store store) {
+  public ResponseGate(
+      GatedRequest request,
+      Fence fence,
+      Runnable save,
+      JettyOutput jetty,
+      Executor threads,
+      Duration limit) {
     this.jetty = jetty;
-    this.visit = visit;
-    this.visits = store.visits();
+    this.request = request;
     this.fence = fence;
-    this.async = async;
     this.save = save;
-    this.limit = store.locks().limit();
-    this.relay = new Relay(store.threads(), limit);
-    this.senders = new Senders(store.visits(), this::holdBackUntil, visit, this::failWithSender);
+    this.limit = limit;
+    this.relay = new Relay(threads, limit);
+    this.senders = request.senders(this::holdBackUntil, this::failWithSender);
   }
 
   boolean isClosed() {
@@ -80,13 +82,13 @@ final class ResponseGate {
   }
 
   /** Returns whether this thread is about to send the queue, so other threads' output waits. */
-  boolean isSending() {
+  public boolean isSending() {
     return closed && Thread.currentThread().equals(sender);
   }
 
   /** The container may be turning such a response into an error on another thread. */
   boolean hasFailed() {
-    return (visit.hasFailed() && !visit.isDispatching()) || fence.isClosed();
+    return (request.hasFailed() && !request.isDispatching()) || fence.isClosed();
   }
 
   /** Holds the monitor, so the change cannot follow {@link #drop} and undo the error's status. */
@@ -99,21 +101,22 @@ final class ResponseGate {
   /** Refuses input and output as a container does once the client has gone. */
   void requireUnfailed() throws IOException {
     try {
-      if (!visit.isDispatching()) {
-        visit.requireUnfailed();
+      if (!request.isDispatching()) {
+        request.requireUnfailed();
       }
     } catch (IllegalStateException e) {
       IOException refusal = new IOException(e.getMessage(), e.getCause());
-      if (!visit.hasDispatcher()) { // Or else that thread will find the failure.
-        async.fail(refusal); // After this exception, a program may leave that to the container.
+      if (!request.hasDispatcher()) { // Or else that thread will find the failure.
+        request.endAsFailed(
+            refusal); // After this exception, a program may leave that to the container.
       }
       throw refusal;
     }
   }
 
   /** Has the container's thread work for this request, so that a listener may change its copies. */
-  <E extends Exception> void callBack(Callback<E> listener) throws E {
-    Runnable leave = visits.enter(visit);
+  public <E extends Exception> void callBack(Callback<E> listener) throws E {
+    Runnable leave = request.enter();
     try {
       listener.run();
     } finally {
@@ -156,10 +159,10 @@ final class ResponseGate {
   }
 
   /** Saves, and runs the writes that are held and then {@code step}. */
-  void commit(Step step) throws IOException {
+  public void commit(Step step) throws IOException {
     requireUnfailed();
     followSender();
-    visit.saveOtherThread();
+    request.saveOtherThread();
     pass(0, 0, step, () -> step);
   }
 
@@ -170,7 +173,7 @@ final class ResponseGate {
   void write(int length, int room, Step step, Supplier<Step> later) throws IOException {
     requireUnfailed();
     followSender();
-    visit.saveOtherThread(); // The dispatcher, which may send this write, could not.
+    request.saveOtherThread(); // The dispatcher, which may send this write, could not.
     if (!hold(Math.max(1, length), room, later)) {
       pass(length, room, step, later);
     }
@@ -183,7 +186,7 @@ final class ResponseGate {
   }
 
   /** Asks for a dispatch, whose output may confirm this thread's changes, once those are saved. */
-  void dispatch(Runnable dispatch) {
+  public void dispatch(Runnable dispatch) {
     senders.followWholeBlock();
     Queue<CompletableFuture<?>> saves = earlySaves;
     if (saves != null) {
@@ -194,21 +197,21 @@ final class ResponseGate {
   }
 
   /** Call it also at a time-out, which the request has not earned. Its output still waits. */
-  void dispatchNow() {
+  public void dispatchNow() {
     Runnable dispatch = heldDispatch.getAndSet(null);
     if (dispatch != null) {
-      async.dispatch(dispatch);
+      request.dispatch(dispatch);
     }
   }
 
   /** Has the next dispatch wait for the saves that this queue has by then. */
-  void holdDispatchFor(Queue<CompletableFuture<?>> saves) {
+  public void holdDispatchFor(Queue<CompletableFuture<?>> saves) {
     earlySaves = saves;
   }
 
   /** Lets no later output pass before that save, unless the request has ended. */
-  void holdBackIfOpen(CompletableFuture<?> save) {
-    if (visit.isOpen()) {
+  public void holdBackIfOpen(CompletableFuture<?> save) {
+    if (request.isOpen()) {
       holdBackUntil(save);
     }
   }
@@ -221,9 +224,9 @@ final class ResponseGate {
     RuntimeException failure =
         new IllegalStateException(
             "Another request has written to this response, and its changes were not saved.", cause);
-    visit.fail(failure);
-    if (!visit.hasDispatcher()) {
-      async.fail(failure);
+    request.fail(failure);
+    if (!request.hasDispatcher()) {
+      request.endAsFailed(failure);
     }
   }
 
@@ -234,7 +237,7 @@ final class ResponseGate {
     boolean holds =
         !closed
             && queuedBytes + length < room
-            && ((visit.hasDispatcher() && !async.wentAsync()) || visit.awaitsDispatcher());
+            && ((request.hasDispatcher() && !request.wentAsync()) || request.awaitsDispatcher());
     if (holds) {
       enqueue(length, later);
     }
@@ -269,7 +272,7 @@ final class ResponseGate {
 
   /** Call it also on both sides of each call that opens or resets the container's stream. */
   synchronized void followForward() {
-    if (visit.hasDispatcher() && jetty.hasBeenReset()) {
+    if (request.hasDispatcher() && jetty.hasBeenReset()) {
       clear();
     }
   }
@@ -286,14 +289,14 @@ final class ResponseGate {
   }
 
   /** Saves and gives the container the writes that are held, if there are any. */
-  void handOver() {
+  public void handOver() {
     if (holdsWrites()) {
       commitUnchecked(() -> {});
     }
   }
 
   private void pass(int length, int room, Step step, Supplier<Step> later) throws IOException {
-    if (visit.isDispatching() && closed && !isSending()) {
+    if (request.isDispatching() && closed && !isSending()) {
       open(save);
     }
     List<Step> held = takeOrPutOff(length, later);
@@ -325,7 +328,7 @@ final class ResponseGate {
   }
 
   /** Call it before the container ends the response, and with no lock. */
-  void awaitSent() throws IOException {
+  public void awaitSent() throws IOException {
     if (relay.isHoldingBack()) {
       relay.awaitSent();
     }
@@ -336,14 +339,14 @@ final class ResponseGate {
       throws IOException {
     if (Thread.currentThread().equals(sender)) {
       return List.of();
-    } else if (visit.isDispatching()) {
+    } else if (request.isDispatching()) {
       return takeQueue();
     }
     long end = System.nanoTime() + limit.toNanos();
     while (closed && queuedBytes > MOST_BYTES_PUT_OFF) {
       await(end - System.nanoTime());
     }
-    closed = closed || visit.awaitsDispatcher();
+    closed = closed || request.awaitsDispatcher();
     if (!closed) {
       return takeQueue();
     }
@@ -369,7 +372,7 @@ final class ResponseGate {
    * Runs {@code firstSave}, and sends what was held or put off. If the request has failed, that is
    * dropped.
    */
-  void open(Runnable firstSave) throws IOException {
+  public void open(Runnable firstSave) throws IOException {
     sender = Thread.currentThread();
     try {
       List<Step> first = take(false);
@@ -387,7 +390,7 @@ final class ResponseGate {
     }
   }
 
-  void drop() {
+  public void drop() {
     take(true);
   }
 

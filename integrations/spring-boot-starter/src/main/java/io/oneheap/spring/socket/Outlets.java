@@ -1,6 +1,9 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.socket;
 
 import io.oneheap.FrameworkHooks.Frames;
+import io.oneheap.spring.output.Relay;
+import io.oneheap.spring.output.Senders;
+import io.oneheap.spring.support.WeakIdentityMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -13,7 +16,7 @@ import org.springframework.web.socket.handler.WebSocketSessionDecorator;
 import org.springframework.web.socket.sockjs.transport.session.AbstractHttpSockJsSession;
 
 /** Has each WebSocket's messages follow their senders' changes. Thread-safe. */
-final class Outlets implements Frames {
+public final class Outlets implements Frames {
   private static final String JETTY = "org.eclipse.jetty.";
   private static final String TOMCAT = "org.apache.tomcat.websocket.";
   private static final String TOMCATS_SERVER = TOMCAT + "server.";
@@ -21,7 +24,7 @@ final class Outlets implements Frames {
   private static final boolean HAS_SPRING =
       isPresent("org.springframework.web.socket.WebSocketSession");
 
-  private final Visits visits;
+  private final Requests requests;
   private final Executor threads;
   private final Duration limit;
   private final Remotes remotes;
@@ -31,15 +34,23 @@ final class Outlets implements Frames {
 
   private final WeakIdentityMap<SockJsOutlet> polled = new WeakIdentityMap<>();
 
-  Outlets(Visits visits, Executor threads, Duration limit) {
-    this.visits = visits;
+  public Outlets(Requests requests, Executor threads, Duration limit) {
+    this.requests = requests;
     this.threads = threads;
     this.limit = limit;
-    this.remotes = new Remotes(visits, limit);
+    this.remotes = new Remotes(requests, limit);
   }
 
   private static boolean isPresent(String name) {
     return ClassUtils.isPresent(name, Outlets.class.getClassLoader());
+  }
+
+  Requests requests() {
+    return requests;
+  }
+
+  Relay newRelay() {
+    return new Relay(threads, limit);
   }
 
   /** Returns whether the agent tells of a container's session's frames. */
@@ -60,7 +71,7 @@ final class Outlets implements Frames {
         ? JettyWire.isAccepted(session)
         : HAS_JAKARTA && endpoint.getClass().getName().startsWith(TOMCATS_SERVER)) {
       Wire wire = isJettys ? new JettyWire(session) : TomcatWire.of(endpoint, session);
-      SocketOutlet outlet = new SocketOutlet(wire, visits, threads, limit);
+      SocketOutlet outlet = new SocketOutlet(wire, requests, threads, limit);
       sockets.put(endpoint, outlet);
       sockets.put(session, outlet);
     }
@@ -130,6 +141,6 @@ final class Outlets implements Frames {
   }
 
   private SockJsOutlet polledOf(Object session) {
-    return polled.computeIfAbsent(session, () -> new SockJsOutlet(visits));
+    return polled.computeIfAbsent(session, () -> new SockJsOutlet(requests));
   }
 }

@@ -1,4 +1,4 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.socket;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,21 +14,21 @@ import org.springframework.web.socket.handler.WebSocketHandlerDecorator;
  * Gives a handler a {@link SavingSocket} in place of each standard socket that has no {@link
  * SocketOutlet}. Thread-safe.
  */
-final class SavingSockets extends WebSocketHandlerDecorator {
+public final class SavingSockets extends WebSocketHandlerDecorator {
   private final Map<WebSocketSession, WebSocketSession> saving = new ConcurrentHashMap<>();
-  private final Supplier<Store> store;
+  private final Supplier<Outlets> outlets;
 
-  SavingSockets(WebSocketHandler handler, Supplier<Store> store) {
+  public SavingSockets(WebSocketHandler handler, Supplier<Outlets> outlets) {
     super(handler);
-    this.store = store;
+    this.outlets = outlets;
   }
 
   @Override
   public void afterConnectionEstablished(WebSocketSession socket) throws Exception {
     if (socket instanceof StandardWebSocketSession standard
         && socket.getClass() == StandardWebSocketSession.class
-        && !store.get().outlets().covers(standard.getNativeSession())) {
-      saving.put(socket, new SavingSocket(standard, store.get()));
+        && !outlets.get().covers(standard.getNativeSession())) {
+      saving.put(socket, new SavingSocket(standard, outlets.get()));
     }
     super.afterConnectionEstablished(shown(socket));
   }

@@ -1,6 +1,8 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.socket;
 
-import io.oneheap.spring.session.ResponseGate.Step;
+import io.oneheap.spring.output.Relay;
+import io.oneheap.spring.output.ResponseGate.Step;
+import io.oneheap.spring.output.Senders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -24,7 +26,7 @@ final class SavingSocket extends StandardWebSocketSession {
   private final Senders senders;
   private volatile boolean isClosing;
 
-  SavingSocket(StandardWebSocketSession socket, Store store) {
+  SavingSocket(StandardWebSocketSession socket, Outlets outlets) {
     super(
         socket.getHandshakeHeaders(),
         null,
@@ -32,10 +34,9 @@ final class SavingSocket extends StandardWebSocketSession {
         socket.getRemoteAddress(),
         socket.getPrincipal());
     this.socket = socket;
-    this.relay = new Relay(store.threads(), store.locks().limit());
+    this.relay = outlets.newRelay();
     this.senders =
-        new Senders(
-            store.visits(), save -> relay.holdBackUntil(save, this::fail), null, this::fail);
+        outlets.requests().senders(save -> relay.holdBackUntil(save, this::fail), this::fail);
     initializeNativeSession(socket.getNativeSession());
   }
 

@@ -1,4 +1,4 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.output;
 
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.ServletResponseWrapper;
@@ -14,11 +14,11 @@ import org.apache.commons.logging.LogFactory;
  * client would take half a page for a whole one. Neither the servlet API nor Tomcat's has a call
  * that resets a stream.
  */
-final class TomcatOutput {
+public final class TomcatOutput {
   private TomcatOutput() {}
 
   /** Does nothing in another container, or if nothing has left. Call it inside a dispatch. */
-  static void breakOff(ServletResponse response) {
+  public static void breakOff(ServletResponse response) {
     if (response instanceof ServletResponseWrapper wrapper) {
       breakOff(wrapper.getResponse());
     } else if (response

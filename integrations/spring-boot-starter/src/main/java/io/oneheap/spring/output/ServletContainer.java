@@ -1,4 +1,4 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.output;
 
 import static java.util.Objects.requireNonNull;
 import static org.springframework.util.ReflectionUtils.findMethod;
@@ -20,7 +20,7 @@ import org.springframework.util.ClassUtils;
  * What the servlet API cannot tell of an application. This calls the public methods of Tomcat and
  * Jetty, whose classes a WAR may not see.
  */
-final class ServletContainer {
+public final class ServletContainer {
   private static final String TOMCAT_RESOURCES = "org.apache.catalina.resources";
   private static final String JETTY_HANDLER = "getContextHandler";
   private static final String JETTY_LISTENER =
@@ -29,7 +29,7 @@ final class ServletContainer {
   private ServletContainer() {}
 
   /** Returns listeners of all kinds, however they were registered, or none in another container. */
-  static List<Object> listeners(ServletContext context) {
+  public static List<Object> listeners(ServletContext context) {
     Object resources = context.getAttribute(TOMCAT_RESOURCES);
     if (resources != null) {
       Object tomcat = call(resources, "getContext");
@@ -47,7 +47,7 @@ final class ServletContainer {
    * Returns the attributes of the container's own session cookie, for a request without TLS. They
    * include {@code HttpOnly} unless the application has turned that off.
    */
-  static Map<String, String> cookieAttributes(ServletContext context) {
+  public static Map<String, String> cookieAttributes(ServletContext context) {
     SessionCookieConfig config = context.getSessionCookieConfig();
     Object resources = context.getAttribute(TOMCAT_RESOURCES);
     if (resources != null) { // It adds the settings of context.xml.
@@ -79,7 +79,7 @@ final class ServletContainer {
    * destroys filters. Tomcat does it the other way round. Returns what takes the action back.
    */
   @SuppressWarnings("ReferenceEquality")
-  static Runnable beforeJettyStops(ServletContext context, Runnable action) {
+  public static Runnable beforeJettyStops(ServletContext context, Runnable action) {
     if (findMethod(context.getClass(), JETTY_HANDLER) == null) {
       return () -> {};
     }

@@ -1,6 +1,6 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.output;
 
-import io.oneheap.spring.session.ResponseGate.Step;
+import io.oneheap.spring.output.ResponseGate.Step;
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.WriteListener;
@@ -15,14 +15,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each call that may make a byte leave through the {@link ResponseGate}. */
-final class SavingResponse extends HttpServletResponseWrapper {
+public final class SavingResponse extends HttpServletResponseWrapper {
   private static final String CONTENT_LENGTH = "Content-Length";
 
   private final ResponseGate gate;
   private final Size size;
 
   /** How long one response is, through all its dispatches. Its last write must not be held. */
-  static final class Size {
+  public static final class Size {
     private static final long UNKNOWN = Long.MAX_VALUE;
 
     private long declared = UNKNOWN;
@@ -33,13 +33,13 @@ final class SavingResponse extends HttpServletResponseWrapper {
     /** Such a stream takes one write each time that it is ready, so none can be held. */
     private boolean isNonBlocking;
 
-    void reset() {
+    public void reset() {
       declared = UNKNOWN;
       written = 0;
     }
   }
 
-  SavingResponse(HttpServletResponse response, ResponseGate gate, Size size) {
+  public SavingResponse(HttpServletResponse response, ResponseGate gate, Size size) {
     super(response);
     this.gate = gate;
     this.size = size;

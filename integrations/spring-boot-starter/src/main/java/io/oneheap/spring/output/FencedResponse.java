@@ -1,4 +1,4 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.output;
 
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletResponse;
@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * acts as an empty 500 that has been sent. So a thread gets as far as its output, which throws
  * {@code IOException}.
  */
-final class FencedResponse extends HttpServletResponseWrapper {
+public final class FencedResponse extends HttpServletResponseWrapper {
   /** A container must find its own response under the wrappers, and replaces it for an include. */
   private final HttpServletResponseWrapper inner;
 
   private final Fence fence;
 
-  FencedResponse(HttpServletResponse response, Fence fence) {
+  public FencedResponse(HttpServletResponse response, Fence fence) {
     this(fence, new HttpServletResponseWrapper(response));
   }
 

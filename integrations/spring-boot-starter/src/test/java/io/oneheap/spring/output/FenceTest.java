@@ -1,4 +1,4 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

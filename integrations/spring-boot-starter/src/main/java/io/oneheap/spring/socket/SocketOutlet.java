@@ -1,6 +1,8 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.socket;
 
-import io.oneheap.spring.session.ResponseGate.Step;
+import io.oneheap.spring.output.Relay;
+import io.oneheap.spring.output.ResponseGate.Step;
+import io.oneheap.spring.output.Senders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -37,12 +39,11 @@ final class SocketOutlet {
   /** Null unless a step of the close has had to wait. They run even if no message can be sent. */
   private @Nullable CompletableFuture<?> closing;
 
-  SocketOutlet(Wire wire, Visits visits, Executor threads, Duration limit) {
+  SocketOutlet(Wire wire, Requests requests, Executor threads, Duration limit) {
     this.wire = wire;
     this.threads = threads;
     this.relay = new Relay(threads, limit);
-    this.senders =
-        new Senders(visits, save -> relay.holdBackUntil(save, this::fail), null, this::fail);
+    this.senders = requests.senders(save -> relay.holdBackUntil(save, this::fail), this::fail);
   }
 
   Senders senders() {

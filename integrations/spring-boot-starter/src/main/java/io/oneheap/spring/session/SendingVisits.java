@@ -1,12 +1,13 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.spring.output.Senders;
 import io.oneheap.spring.session.BlockFollowers.Follower;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Has one client's output follow the changes of whoever sends it. Thread-safe. */
-final class Senders {
+/** Finds the requests and blocks that a sending thread works for, and their saves. Thread-safe. */
+final class SendingVisits implements Senders {
   private final long openedNanos = System.nanoTime();
   private final Visits visits;
   private final Consumer<CompletableFuture<?>> holdBack;
@@ -16,7 +17,7 @@ final class Senders {
 
   private final Consumer<Throwable> fail;
 
-  Senders(
+  SendingVisits(
       Visits visits,
       Consumer<CompletableFuture<?>> holdBack,
       @Nullable Visit own,
@@ -27,8 +28,8 @@ final class Senders {
     this.fail = fail;
   }
 
-  /** Saves the request that this thread works for, or holds output back until that has. */
-  void follow(boolean maySave) {
+  @Override
+  public void follow(boolean maySave) {
     RequestErrand errand = visits.errand();
     if (errand != null && !errand.starters().isEmpty()) {
       errand.saves(openedNanos).forEach(holdBack);
@@ -54,15 +55,15 @@ final class Senders {
     }
   }
 
-  /** Saves what this thread has written in its block so far. */
-  void saveBlock() {
+  @Override
+  public void saveBlock() {
     if (visits.blockFollowers().hasBlockWritten(visits.current())) {
       visits.save();
     }
   }
 
-  /** Also waits for the block that this thread is in, if a save would split it. */
-  void followWholeBlock() {
+  @Override
+  public void followWholeBlock() {
     BlockCopies blocks = visits.blocks();
     boolean maySave = !blocks.isInBlock();
     if (!maySave && blocks.hasBlockChanged()) {

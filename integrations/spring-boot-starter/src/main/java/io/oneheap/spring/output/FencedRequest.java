@@ -1,4 +1,4 @@
-package io.oneheap.spring.session;
+package io.oneheap.spring.output;
 
 import jakarta.servlet.ServletInputStream;
 import jakarta.servlet.ServletRequest;
@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
  * Sends each call on an asynchronous request through its {@link Fence}. Once that has closed, they
  * throw.
  */
-final class FencedRequest extends HttpServletRequestWrapper {
+public final class FencedRequest extends HttpServletRequestWrapper {
   /** A container must find its own request under the wrappers, and replaces it for a forward. */
   private final HttpServletRequestWrapper inner;
 
   private final Fence fence;
   private final ResponseGate gate;
 
-  FencedRequest(HttpServletRequest request, Fence fence, ResponseGate gate) {
+  public FencedRequest(HttpServletRequest request, Fence fence, ResponseGate gate) {
     this(fence, gate, new HttpServletRequestWrapper(request));
   }
 
