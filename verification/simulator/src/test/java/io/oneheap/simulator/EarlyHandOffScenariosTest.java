@@ -167,8 +167,23 @@ class EarlyHandOffScenariosTest extends Story {
 
     cutPower();
 
-    fails(heir, LeaseExpiredException.class);
+    assertThat(fails(heir, LeaseExpiredException.class)).hasMessageContaining("lost a batch");
     heapHas(one.field(), 0);
+  }
+
+  @Test
+  void anAtomicBodyThatSawOneSaysThatNothingIsSaved() {
+    handOff(one.field());
+    heir.atomically(true, () -> heir.write(one.field()).increment(two.field()));
+    waits(heir.unlock(one.lock()));
+    sim.faults.kill(a, FakeProcess.Death.POWER_LOSS);
+
+    cutPower();
+
+    sim.finish(heir);
+    assertThat(heir.failures).isNotEmpty().hasOnlyElementsOfType(LeaseExpiredException.class);
+    heapHas(one.field(), 0);
+    heapHas(two.field(), 0);
   }
 
   @Test
