@@ -11,8 +11,11 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Partitions;
 import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.cluster.SimulatedThread;
 import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.faults.SimulatedOperator;
 import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.simulator.workload.TillWorker;
 import io.oneheap.simulator.world.FakeProcess;
@@ -94,6 +97,29 @@ class StripeGarbageScenariosTest extends StripesStory {
     assertThat(stripe(1).active().store().stamp(OBJECT)).as("the object's stamp").isZero();
     assertThat(made.isCached()).isTrue();
     saves.forEach(Runnable::run);
+  }
+
+  /** The move gives up a cycle, and the next begins as soon as it is over. */
+  @Test
+  void aShortCallKeepsItsMomentThoughAMoveHasMadeAStoreGrow() {
+    begin(TWO_STRIPES.withGarbage(GarbageSettings.DEFAULTS));
+    succeeds(b.thread().lock(one.lock()).pad(one.detail(), 9 << 20).unlock(one.lock()));
+    until("report", b, 1);
+    SimulatedOperator.move(sim, stripe(0), Partitions.parse("0"), 1, Integer.MAX_VALUE);
+    SimulatedNode litterer = join("litterer");
+    Keeper writer = new Keeper(litterer);
+    writer.put(litterer.core.create(OBJECT, 1, Slots.of(0)));
+    writer.put(null);
+    sim.dismiss(litterer);
+    until("holdCalls", a, 0);
+
+    SimulatedThread reader = a.thread();
+    reader.call(() -> reader.read(two.field()).sleep(2 * SECOND).read(two.detail()));
+    sim.await("the move", () -> sim.owners.of(one.lock()) == 1);
+    succeeds(b.thread().increment(two.field(), two.detail()));
+
+    sees(reader, two.detail(), 0);
+    sim.poll("the garbage to go", () -> stripe(1).active().store().stamp(OBJECT) == 0);
   }
 
   @Test

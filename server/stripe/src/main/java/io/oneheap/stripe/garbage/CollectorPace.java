@@ -45,6 +45,9 @@ final class CollectorPace {
   /** The same, for the last batch before this cycle began. */
   private long waitLeftNanos;
 
+  /** The size of the store at which this cycle waits for moments no longer. */
+  private long waitsUpToBytes;
+
   private long bytesAtStart;
   private long grownBytes;
   private long bytesAtEnd;
@@ -117,7 +120,7 @@ final class CollectorPace {
    * Returns whether a moment may still reach what this cycle has left unmarked. Room comes first.
    */
   boolean awaitsMoments(long usedBytes) {
-    return waitLeftNanos > 0 && !isNearlyFull(usedBytes) && grownBytes < allowedGrowthBytes();
+    return waitLeftNanos > 0 && !isNearlyFull(usedBytes) && usedBytes < waitsUpToBytes;
   }
 
   /** Counts a tick of rest, and returns whether that is enough. */
@@ -137,7 +140,11 @@ final class CollectorPace {
 
   /** Returns the growth in one cycle that leaves the store short of room. */
   private long allowedGrowthBytes() {
-    return Math.min(Math.max(LEAST_GROWTH_BYTES, bytesAtEnd / 2), (capacityBytes - bytesAtEnd) / 2);
+    return allowedGrowthFrom(bytesAtEnd);
+  }
+
+  private long allowedGrowthFrom(long usedBytes) {
+    return Math.min(Math.max(LEAST_GROWTH_BYTES, usedBytes / 2), (capacityBytes - usedBytes) / 2);
   }
 
   private long restNanos(long usedBytes, boolean graphChanged) {
@@ -157,6 +164,8 @@ final class CollectorPace {
   void began(long usedBytes, long stamp) {
     tick(0, stamp);
     waitLeftNanos = momentsLeftNanos;
+    // What came before, in a move or while no cycle could end, is not the moments' doing.
+    waitsUpToBytes = usedBytes + allowedGrowthFrom(usedBytes);
     stampAtStart = lastStamp;
     bytesAtStart = isUnfinished ? bytesAtStart : usedBytes;
     grownBytes = Math.max(isUnfinished ? grownBytes : 0, usedBytes - bytesAtStart);

@@ -58,6 +58,17 @@ class CollectorPaceTest {
   }
 
   @Test
+  void onlyGrowthInTheCycleItselfOrAFullStoreEndsItsWaitForMoments() {
+    beginSecondCycle(GIB);
+    pace.began(3 * GIB, ++stamp);
+    assertThat(pace.awaitsMoments(4 * GIB)).isTrue();
+    assertThat(pace.awaitsMoments(5 * GIB)).isFalse();
+
+    pace.began(7 * GIB, ++stamp);
+    assertThat(pace.awaitsMoments(7 * GIB)).isFalse();
+  }
+
+  @Test
   void aStoreAtTwoThirdsActsOnceAnEighthOfItsRoomIsGone() {
     long used = 16 * GIB / 3;
     long eighth = (8 * GIB - used) / 8;

@@ -39,7 +39,7 @@
  *   <li>the active has since started again from a snapshot file, or been sent one;
  *   <li>or the version refers to garbage that is now freed, or waits only for a dead node's grace.
  *       Garbage stays until 5 s after a moment last asked for an old version, unless the store is
- *       nearly full or growing fast.
+ *       nearly full, or grows fast during that cycle of collection.
  * </ul>
  *
  * <p>The active also keeps all that an open snapshot can read, for as long as it is open. That
