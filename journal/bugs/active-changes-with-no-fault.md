@@ -36,8 +36,11 @@
 - **Showed:** after a failover at 200 nodes, the heap served 120,000 to 150,000 requests a second while two actives shared a machine, and 210,000 otherwise.
 - **Cause:** between equal logs an election took the first server on the list, which is the next stripe's preferred one. A slow active chose in the same way.
 - **Fix:** both take the server whose machine fewer other stripes prefer. The layout of `init` stays: with two servers on a machine, each three machines have one that no stripe prefers.
-- **Left:** the longer log still wins, and the role then stays until the preferred server is back. A second switchover, with one server down, seemed the greater risk.
-- **Test:** `LayoutTest.anElectionPassesOverAMachineThatHasAnotherStripesActive`.
+- **That fix worked only on an idle stripe.** One mirror gets the log in bulk, up to 5 ms late, so under load the other has the longer log and wins. At first that is the mirror with the lower index: the very one to avoid.
+  This may be why [a heap served too little](../measurements/four-stripes-at-the-peak.md) for just as long as a machine was cut off. The rate fits, but that run did not record where the successor was.
+- **Second fix:** the better placed mirror always gets each block at once. If it is as quick as the other, it soon gets ahead, and the other goes back to bulk. If it is slower, both get every block, which costs the active one more message each.
+- **Left:** if the other log is longer all the same, the role stays there until the preferred server is back. Handing on before serving would put the list of holders in doubt, since that view would not have written it.
+- **Tests:** `LayoutTest.anElectionPassesOverAMachineThatHasAnotherStripesActive` and `anElectionDoesSoInTheMidstOfWorkToo`.
 
 ## Nodes that read in bulk
 
@@ -56,7 +59,7 @@
 
 ## The role's return under load
 
-- **Showed:** in the same run, each return to the preferred server stalled callers nearly as long as the failover had, though the successor had its machine to itself.
+- **Showed:** in the same run, each return to the preferred server stalled callers nearly as long as the failover had. The active handed back whether or not it shared a machine.
 - **Fix:** a busy active hands back only while another stripe's active is on its machine, which it knows from its links. Otherwise it waits for 5 s of light load.
 - **Cost:** a heap whose load is never light keeps its actives where failovers have put them, one to a machine.
 - **Tests:** `LayoutTest.aBusyActiveThatHasItsMachineToItselfHandsBackOnlyOnceTheLoadIsLight` and `aBusyActiveThatSharesItsMachineWithAnotherHandsBack`.

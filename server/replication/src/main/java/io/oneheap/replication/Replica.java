@@ -58,6 +58,7 @@ public final class Replica {
   private Roles roles;
   private boolean hasNodes;
   private int preferred = -1;
+  private int heir = -1;
   private List<Integer> ranking = List.of(0, 1, 2);
   private boolean closed;
 
@@ -244,7 +245,7 @@ public final class Replica {
   public void tick() {
     if (!closed) {
       context.timing().tick();
-      roles.tick(workload, preferred, ranking);
+      roles.tick(workload, preferred, heir, ranking);
     }
   }
 
@@ -304,6 +305,11 @@ public final class Replica {
   /** Names the server to which this one hands the role of active back, after a failover. */
   public void prefer(int server) {
     preferred = server;
+  }
+
+  /** Names the mirror that had best succeed this server. Its log is kept from being the shorter. */
+  public void nameHeir(int server) {
+    heir = server;
   }
 
   /** Lists the servers from the one that had best be active. It decides between equal logs. */

@@ -167,14 +167,17 @@ final class MirrorStream {
             < (first.isLate() || unsentBytes > GATHER_BYTES ? LATE_NANOS : GATHER_NANOS);
   }
 
-  /** Only the {@code first} stream sends each block at once, and asks about an awaited position. */
-  void send(MirrorStream first, long awaitedHeld) {
+  /**
+   * Only the {@code first} stream asks about an awaited position. It sends each block at once, as
+   * does the heir's.
+   */
+  void send(MirrorStream first, boolean isHeir, long awaitedHeld) {
     sendDates();
     if (isFollowed() && needsFrom() < storage.log().start()) {
       link.drop("the log that it needs is gone");
     }
     Timing timing = context.timing();
-    if (mayGather(first)) {
+    if (!isHeir && mayGather(first)) {
       return;
     }
     sentNanos = timing.nowNanos();

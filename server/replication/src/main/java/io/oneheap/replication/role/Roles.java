@@ -163,8 +163,11 @@ public final class Roles implements Link.Handler {
     invited |= serving() != null;
   }
 
-  public void tick(Workload workload, int preferred, List<Integer> ranking) {
+  public void tick(Workload workload, int preferred, int heir, List<Integer> ranking) {
     trigger.rank(ranking);
+    if (active != null) {
+      active.nameHeir(heir);
+    }
     peers.tick();
     storage.tick(active != null);
     handOverIfSlow(workload, ranking);

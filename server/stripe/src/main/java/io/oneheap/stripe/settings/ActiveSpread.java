@@ -31,15 +31,30 @@ public final class ActiveSpread {
    * the better, the fewer other stripes prefer it.
    */
   public static List<Integer> ranking(Topology topology, int stripe) {
+    long[] rivals = rivals(topology, stripe);
+    return IntStream.range(0, rivals.length)
+        .boxed()
+        .sorted(Comparator.comparingLong(index -> rivals[index]))
+        .toList();
+  }
+
+  /** Returns the index of the mirror that had best succeed a server, if one is the better. */
+  public static OptionalInt heir(Topology topology, int stripe, int active) {
+    long[] rivals = rivals(topology, stripe);
+    List<Integer> mirrors =
+        ranking(topology, stripe).stream().filter(index -> index != active).toList();
+    return mirrors.size() == 2 && rivals[mirrors.get(0)] < rivals[mirrors.get(1)]
+        ? OptionalInt.of(mirrors.get(0))
+        : OptionalInt.empty();
+  }
+
+  /** Returns, for each of a stripe's servers, how many other stripes prefer its machine. */
+  private static long[] rivals(Topology topology, int stripe) {
     List<Address> others = preferred(topology);
     others.remove(stripe);
-    List<Address> servers = topology.servers(stripe);
-    return IntStream.range(0, servers.size())
-        .boxed()
-        .sorted(
-            Comparator.comparingLong(
-                index -> others.stream().filter(servers.get(index)::sharesHostWith).count()))
-        .toList();
+    return topology.servers(stripe).stream()
+        .mapToLong(server -> others.stream().filter(server::sharesHostWith).count())
+        .toArray();
   }
 
   /**

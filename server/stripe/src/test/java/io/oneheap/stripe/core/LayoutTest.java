@@ -59,6 +59,19 @@ class LayoutTest {
     assertThat(first.servers.indexOf(first.active())).isEqualTo(2);
   }
 
+  /** One mirror gets the log a little later than the other, and the longer log wins. */
+  @Test
+  void anElectionDoesSoInTheMidstOfWorkToo() {
+    TestStripe first = twoStripes().stripe(0);
+    TestNode node = first.node();
+    node.save(edits().create(1, "first"));
+    node.save(edits().set(id(1), "next"));
+
+    first.failOver();
+
+    assertThat(first.servers.indexOf(first.active())).isEqualTo(2);
+  }
+
   @Test
   void aRoleThatWasHandedOverStaysUntilThePreferredServerHasBeenAway() {
     TestStripe stripe = heap.stripe(1);
