@@ -51,6 +51,30 @@ With the copies gone, the active spent about 130 ms on 1,125,000 claims, or 115 
 | Claim them after the welcome, in slices | A lock [that is listed](held-records.md) for a node waits for its last claim. So visitors' keys and hot locks would wait longer than they do now |
 | One message for many claims | Decoding is a fifth of the time. The bytes would fall by a third, since tokens must stay |
 
+### Cheaper claims
+
+On many machines the check-ins [still took 1.3 s](../measurements/four-stripes-at-the-peak.md). In a profile of `CrowdFailover`'s new active, claims were 74 of its main thread's 127 samples until the last welcome, and the index 34 of those.
+
+Two claims in three are read grants of map keys, and only a writer of that key needs to find them. So they go into their node's own table at once, and into the index later: 512 at each tick, once no node is missing.
+A question about all of a bucket's holders first looks into the table of each node that has such claims left. No rule of the protocol changes, and no answer does.
+
+A driver checked in 200 nodes with 3,750 read and 2,050 write grants each, through seven failovers in one JVM. The figures are one thread's processor time in ms, with the driver's own encoding. Each pair is two runs on a busy machine.
+
+| | The first, in cold code | Median of the last four | The 17 s after those |
+|---|---|---|---|
+| Before | 697, 819 | 367, 282 | 261, 223 |
+| Only tables sized from the log's list, and no search for unclaimed grants in a node that had none | 759, 703 | 350, 278 | 272, 220 |
+| Only the later index | 632, 513 | 216, 160 | 481, 370 |
+| Both | 526, 552 | 185, 139 | 484, 399 |
+
+So the check-ins take half the time, and a little more than was saved is spent later, at about 1% of the thread. The sizing alone is within the noise.
+`CrowdFailover` on four cores showed no gain: its last node waited 1.0 s before and 1.5 s after, in one run each. There the nodes, the compilers and a mirror's unfinished warm-up filled the cores, and the index fell to 17 samples of 126.
+
+| Not built | Why not |
+|---|---|
+| Welcome a node first, and let the log's list stand for its idle claims until they come | The active's work is the same, only later, and it then has a backlog too. A visitor's lock would wait for the node's last slice, or need a new question. The node would have to claim a lock before any other word about it, and a claim could cross a grant or a return. That is a new rule for two holders to slip through, and needs a model |
+| Index every claim later | Each request for a session would then look into 200 tables |
+
 ## What it gained
 
 **The target of 0.3 s is missed.** These are `CrowdFailover`'s times from the kill until a node could use its own locks again, in ms. The totals of grants and copies are the same in both tables.

@@ -208,6 +208,14 @@ public final class IdTable {
     }
   }
 
+  /** Makes room in an empty table for so many ids, up to what one shard holds. */
+  public void expect(int ids) {
+    if (size == 0 && shards.length == 1) {
+      long numbers = HashCommon.nextPowerOfTwo(4L * ids / 3 + 1) * width;
+      rebuild(0, 1, (int) Math.min(SHARD_NUMBERS, numbers));
+    }
+  }
+
   public void clear() {
     shards = new long[][] {new long[width]};
     masks = new int[] {width - 1};

@@ -26,6 +26,10 @@ public final class Listing {
     return blanket;
   }
 
+  public int entries() {
+    return reads.size() + writes.size();
+  }
+
   public boolean hasEntry(long lock, Mode atLeast) {
     return (atLeast == Mode.READ && reads.contains(lock)) || writes.contains(lock);
   }

@@ -13,12 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which nodes have each lock. A grant is an entry in its node's table and one in the index, which
- * names the node by its number.
+ * names the node by its number. The index may lack {@link UnindexedReads}.
  */
 public final class Holders {
   private static final int MANY_READERS = 12;
 
   private final IdIndex index = new IdIndex();
+  private final UnindexedReads unindexed = new UnindexedReads(index);
   private final Int2ObjectOpenHashMap<NodeLocks> nodes = new Int2ObjectOpenHashMap<>();
 
   /** Locks whose several holders are known to be readers. One more need not look at them all. */
@@ -27,11 +28,15 @@ public final class Holders {
   Holders() {}
 
   public long grants() {
-    return index.size();
+    long grants = 0;
+    for (NodeLocks node : nodes.values()) {
+      grants += node.grantCount();
+    }
+    return grants;
   }
 
   public List<NodeLocks> grantees(long lock) {
-    return Arrays.stream(index.numbers(lock)).mapToObj(this::node).toList();
+    return Arrays.stream(numbers(lock)).mapToObj(this::node).toList();
   }
 
   NodeLocks add(NodeLocks node) {
@@ -45,10 +50,18 @@ public final class Holders {
     // The token is the node's, since a later grant may have been lost with its connection.
     Mode recorded = Grant.mode(node.grants.put(lock, Grant.of(token, mode, mode)));
     if (recorded == Mode.NONE) {
-      index.addInBulk(lock, node.number());
+      if (!unindexed.add(node, lock, mode)) {
+        index.addInBulk(lock, node.number());
+      }
     } else if (!mode.covers(recorded)) {
       node.grants.put(lock, Grant.of(token, recorded, mode));
+    } else if (mode != recorded) {
+      index.add(lock, node.number()); // Every writer is there.
     }
+  }
+
+  void indexSomeClaims() {
+    unindexed.indexSome();
   }
 
   /** Loads a lock's entries into the processor's cache. The result means nothing. */
@@ -57,7 +70,7 @@ public final class Holders {
   }
 
   boolean isHeldAgainst(NodeLocks node, long lock, Mode mode) {
-    int sole = index.sole(lock);
+    int sole = mode == Mode.WRITE ? sole(lock) : index.sole(lock);
     if (sole == IdIndex.NONE || sole == node.number()) {
       return false;
     }
@@ -118,11 +131,13 @@ public final class Holders {
   }
 
   int[] numbers(long lock) {
+    unindexed.complete(lock);
     return index.numbers(lock);
   }
 
   /** See {@link IdIndex#sole}. */
   int sole(long lock) {
+    unindexed.complete(lock);
     return index.sole(lock);
   }
 

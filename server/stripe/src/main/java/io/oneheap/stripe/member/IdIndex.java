@@ -22,16 +22,10 @@ public final class IdIndex {
   private final long[] listedIds = new long[LISTED_PAIRS];
   private final int[] listedNumbers = new int[LISTED_PAIRS];
   private int listed;
-  private long size;
 
   /** Keeps the compiler from dropping the loads that {@link #warm} exists for. */
   @SuppressWarnings("unused")
   private long warmed;
-
-  /** Returns how many pairs of id and number there are. */
-  public long size() {
-    return size;
-  }
 
   /** See {@link IdTable#warm}. */
   public long warm(long id) {
@@ -56,9 +50,7 @@ public final class IdIndex {
     if (listed > 0) {
       enterListed();
     }
-    boolean added = insert(id, number);
-    size += added ? 1 : 0;
-    return added;
+    return insert(id, number);
   }
 
   /**
@@ -71,7 +63,6 @@ public final class IdIndex {
     }
     listedIds[listed] = id;
     listedNumbers[listed++] = number;
-    size++;
   }
 
   private void enterListed() {
@@ -108,7 +99,6 @@ public final class IdIndex {
     } else if (several(id).size() == 1) {
       table.put(id, several.remove(id).iterator().nextInt());
     }
-    size--;
     return true;
   }
 

@@ -36,6 +36,6 @@ class IdIndexTest {
       assertThat(IntStream.of(index.numbers(id))).containsExactlyInAnyOrderElementsOf(numbers);
       assertThat(index.sole(id) == IdIndex.SEVERAL).isEqualTo(numbers.size() > 1);
     }
-    assertThat(index.size()).isEqualTo(twin.values().stream().mapToInt(Set::size).sum());
+    twin.forEach((id, numbers) -> assertThat(index.numbers(id)).hasSize(numbers.size()));
   }
 }
