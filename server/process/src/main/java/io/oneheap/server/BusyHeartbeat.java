@@ -46,10 +46,14 @@ final class BusyHeartbeat implements AutoCloseable {
   private long coreCpuNanos;
 
   /** Watches the calling thread and the back, and gives {@code log} their stacks when late. */
-  @SuppressWarnings("FutureReturnValueIgnored")
   BusyHeartbeat(Thread back, Consumer<Throwable> log) {
     this.back = back;
     this.log = log;
+  }
+
+  /** Begins to expect ticks. Until then the core may take its time, as it does to read its disk. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void start() {
     timer.scheduleWithFixedDelay(this::beat, BEAT_MILLIS, BEAT_MILLIS, TimeUnit.MILLISECONDS);
   }
 

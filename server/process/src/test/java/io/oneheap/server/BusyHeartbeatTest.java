@@ -20,6 +20,7 @@ class BusyHeartbeatTest implements Connection {
   @Timeout(60)
   void aPeerKeepsHearingFromAServerWhosePassGoesOn() throws InterruptedException {
     try (BusyHeartbeat heartbeat = new BusyHeartbeat(new Thread(), reports::add)) {
+      heartbeat.start();
       heartbeat.add(this);
       heartbeat.passEnded();
       assertThat(sent.take()).isEqualTo(Replica.busyFrame());
@@ -31,6 +32,7 @@ class BusyHeartbeatTest implements Connection {
   @Timeout(60)
   void aNodeKeepsHearingFromAServerThatEndsPassesAndHasNoTimeForItsTimers() {
     try (BusyHeartbeat heartbeat = new BusyHeartbeat(new Thread(), reports::add)) {
+      heartbeat.start();
       heartbeat.addNode(this);
       while (sent.size() < 2) {
         heartbeat.passEnded();
@@ -48,6 +50,7 @@ class BusyHeartbeatTest implements Connection {
   @Timeout(60)
   void aCoreThatDoesNotRunIsLoggedAndNotCoveredFor() throws InterruptedException {
     try (BusyHeartbeat heartbeat = new BusyHeartbeat(new Thread(), reports::add)) {
+      heartbeat.start();
       heartbeat.add(this);
       Throwable stack;
       do {
@@ -70,6 +73,7 @@ class BusyHeartbeatTest implements Connection {
   @Timeout(60)
   void aCoreThatWorksIsCoveredForBeyondASecond() {
     try (BusyHeartbeat heartbeat = new BusyHeartbeat(new Thread(), reports::add)) {
+      heartbeat.start();
       heartbeat.add(this);
       while (sent.size() < 15) {
         Thread.onSpinWait();
@@ -95,6 +99,7 @@ class BusyHeartbeatTest implements Connection {
             });
     back.start();
     try (BusyHeartbeat heartbeat = new BusyHeartbeat(back, reports::add)) {
+      heartbeat.start();
       heartbeat.add(this);
       Throwable stack;
       do {
