@@ -12,15 +12,16 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a store its direct memory. Once the store is large, it gets many slabs at once, which can
- * lie on huge pages, which makes a cache miss far cheaper. Another thread prepares the next buffer,
- * since first touching its pages takes milliseconds.
+ * lie on huge pages, which makes a cache miss far cheaper. Other threads prepare the next buffers,
+ * since first touching their pages takes milliseconds.
  *
  * <p>A snapshot may have to keep an old version of every object, which is more than the JVM allows.
  * So past a limit the buffers are mapped from a file, which has no name and goes with the process.
@@ -30,14 +31,19 @@ public final class DirectMemory implements IntFunction<ByteBuffer>, Closeable {
   private static final int MAX_BUFFER_PAGES = 16;
   private static final long LARGE_BYTES = 128 << 20;
 
-  /** Two buffers may lie unused, so each is at most this share of what the store has. */
+  /** A few buffers may lie unused, so each is at most this share of what the store has. */
   private static final int BUFFER_SHARE = 16;
+
+  /** One thread touches pages more slowly than a snapshot is loaded, so a large store uses more. */
+  private static final long BYTES_PER_BUFFER_AHEAD = 512 << 20;
+
+  private static final int MOST_AHEAD = 4;
 
   private final FileChannel overflow;
   private final long limitBytes;
   private long givenBytes;
 
-  private @Nullable CompletableFuture<ByteBuffer> next;
+  private final Queue<CompletableFuture<ByteBuffer>> ahead = new ArrayDeque<>();
 
   /**
    * It takes about {@code limitBytes} of direct memory at most, and the rest from the directory.
@@ -55,10 +61,25 @@ public final class DirectMemory implements IntFunction<ByteBuffer>, Closeable {
       givenBytes += bytes;
       return ByteBuffer.allocateDirect(bytes);
     }
-    ByteBuffer slabs = await(next == null || next.isCompletedExceptionally() ? prepare() : next);
+    ahead.removeIf(CompletableFuture::isCompletedExceptionally);
+    prepareAhead();
+    ByteBuffer slabs = await(ahead.remove());
     givenBytes += slabs.capacity();
-    next = prepare();
+    prepareAhead();
     return slabs;
+  }
+
+  /** Near the limit it prepares one at a time, since only one thread may grow the file. */
+  private void prepareAhead() {
+    long pages = Math.min(givenBytes / BUFFER_SHARE / HUGE_PAGE_BYTES, MAX_BUFFER_PAGES);
+    int bytes = (int) Math.max(1, pages) * HUGE_PAGE_BYTES;
+    long wanted = Math.min(1 + givenBytes / BYTES_PER_BUFFER_AHEAD, MOST_AHEAD);
+    while (ahead.size() < wanted && givenBytes + (ahead.size() + 1L) * bytes <= limitBytes) {
+      ahead.add(CompletableFuture.supplyAsync(() -> ByteBuffer.allocateDirect(bytes)));
+    }
+    if (ahead.isEmpty()) {
+      ahead.add(CompletableFuture.supplyAsync(() -> map(bytes)));
+    }
   }
 
   private static ByteBuffer await(CompletableFuture<ByteBuffer> buffer) {
@@ -67,14 +88,6 @@ public final class DirectMemory implements IntFunction<ByteBuffer>, Closeable {
     } catch (CompletionException e) {
       throw e.getCause() instanceof UncheckedIOException noRoom ? noRoom : e;
     }
-  }
-
-  private CompletableFuture<ByteBuffer> prepare() {
-    long pages = Math.min(givenBytes / BUFFER_SHARE / HUGE_PAGE_BYTES, MAX_BUFFER_PAGES);
-    int bytes = (int) Math.max(1, pages) * HUGE_PAGE_BYTES;
-    boolean fits = givenBytes + bytes <= limitBytes;
-    return CompletableFuture.supplyAsync(
-        () -> fits ? ByteBuffer.allocateDirect(bytes) : map(bytes));
   }
 
   /** Writes the file first, since a full disk would otherwise show only as a page is touched. */

@@ -38,6 +38,7 @@ import io.oneheap.store.snapshot.ObjectSnapshot;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
@@ -497,7 +498,16 @@ public final class ObjectStore {
    * @throws MalformedException if the chunk is damaged or repeats an object; clear the store then
    */
   public void restore(Input chunk) {
-    ObjectSnapshot.read(chunk, this::restore);
+    LongList ids = new LongArrayList();
+    List<Runnable> additions = new ArrayList<>();
+    ObjectSnapshot.read(
+        chunk,
+        (id, version, locks, fate) -> {
+          ids.add(id);
+          additions.add(() -> restore(id, version, locks, fate));
+        });
+    cells.warmAddresses(ids.toLongArray());
+    additions.forEach(Runnable::run);
   }
 
   void restore(long id, StoredVersion version, CommonLocks locks, Fate fate) {

@@ -105,10 +105,9 @@ public final class Block {
   public static Block read(InputStream in, long position) throws IOException {
     byte[] head = in.readNBytes(MIN_BYTES);
     byte[] bytes = Arrays.copyOf(head, claimedLength(head, 0, position));
-    if (bytes.length > head.length) {
-      in.readNBytes(bytes, head.length, bytes.length - head.length);
-    }
-    return decode(bytes, position);
+    int rest = bytes.length - head.length;
+    boolean isCutShort = rest > 0 && in.readNBytes(bytes, head.length, rest) < rest;
+    return decode(isCutShort ? head : bytes, position);
   }
 
   public byte[] bytes() {

@@ -7,7 +7,10 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** A cursor over blocks that are known to be on disk. It never blocks. */
+/**
+ * A cursor over blocks that are known to be on disk. It never blocks. The disk's thread reads and
+ * checks the next run of blocks while the caller works through the last.
+ */
 public final class BlockReader {
   /** Reads fail this often in a row before the file counts as damaged. */
   private static final int MAX_FAILURES = 20;
@@ -17,6 +20,7 @@ public final class BlockReader {
   private final int runBytes;
   private final Queue<Block> fetched = new ArrayDeque<>();
   private long position;
+  private long fetchedBytes;
   private boolean fetching;
   private int failures;
 
@@ -31,8 +35,9 @@ public final class BlockReader {
     return position;
   }
 
+  /** Returns whether the next block cannot be read. */
   public boolean isDamaged() {
-    return failures >= MAX_FAILURES;
+    return failures >= MAX_FAILURES && fetched.isEmpty();
   }
 
   /** Returns whether nothing is read ahead, so that the caller may {@link #skip}. */
@@ -48,8 +53,11 @@ public final class BlockReader {
 
   /** Returns the next block, or null while it is being read. The limit must never go down. */
   public @Nullable Block poll(BlockSource source, long limit) {
-    if (isIdle() && position < limit && !isDamaged()) {
-      long from = position;
+    long from = position + fetchedBytes;
+    // Near the limit it lets itself run dry, so that the caller can go on from memory.
+    boolean wantsMore =
+        fetched.isEmpty() ? from < limit : fetchedBytes < runBytes && from + runBytes < limit;
+    if (wantsMore && !fetching && failures < MAX_FAILURES) {
       fetching = true;
       disk.submit(
           lane,
@@ -58,12 +66,17 @@ public final class BlockReader {
             fetching = false;
             failures = blocks.isEmpty() ? MAX_FAILURES : 0;
             fetched.addAll(blocks);
+            fetchedBytes += blocks.isEmpty() ? 0 : blocks.get(blocks.size() - 1).end() - from;
           },
           () -> {
             fetching = false;
             failures++;
           });
     }
-    return fetched.isEmpty() ? null : skip(fetched.remove());
+    if (fetched.isEmpty()) {
+      return null;
+    }
+    fetchedBytes -= fetched.element().length();
+    return skip(fetched.remove());
   }
 }

@@ -1,13 +1,27 @@
 package io.oneheap.replication.block;
 
-import io.oneheap.protocol.Input;
+import io.oneheap.protocol.MalformedException;
 import io.oneheap.replication.disk.Directory;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Files that hold blocks end to end. It never changes, so a disk task may use it. */
 public interface BlockSource {
-  byte[] read(Directory directory, long position, int length) throws IOException;
+  /** Small blocks are read this much at a time. A larger one goes straight to its own array. */
+  int BUFFER_BYTES = 32 << 10;
+
+  /** Fills what remains of {@code target}. */
+  void read(Directory directory, long position, ByteBuffer target) throws IOException;
+
+  default byte[] read(Directory directory, long position, int length) throws IOException {
+    ByteBuffer target = ByteBuffer.allocate(length);
+    read(directory, position, target);
+    return target.array();
+  }
 
   /**
    * Reads about {@code wantedBytes} of blocks that lie between two positions. It stops before any
@@ -15,12 +29,20 @@ public interface BlockSource {
    */
   default List<Block> readBlocks(Directory directory, long from, long limit, int wantedBytes)
       throws IOException {
-    byte[] bytes =
-        read(directory, from, (int) Math.min(limit - from, Math.max(wantedBytes, Block.MIN_BYTES)));
-    int firstLength = Block.claimedLength(bytes, 0, from);
-    if (firstLength > bytes.length && firstLength <= limit - from) {
-      bytes = read(directory, from, firstLength);
+    int bufferBytes = Math.max(Block.MIN_BYTES, Math.min(wantedBytes, BUFFER_BYTES));
+    InputStream in =
+        new BufferedInputStream(new RangeStream(this, directory, from, limit), bufferBytes);
+    List<Block> blocks = new ArrayList<>();
+    try {
+      long at = from;
+      do {
+        Block block = Block.read(in, at);
+        blocks.add(block);
+        at = block.end();
+      } while (at - from < wantedBytes && at < limit);
+      return blocks;
+    } catch (MalformedException notIntact) {
+      return blocks;
     }
-    return Block.split(new Input(bytes), from);
   }
 }

@@ -46,10 +46,8 @@ public final class SegmentMap implements BlockSource {
   }
 
   @Override
-  public byte[] read(Directory directory, long position, int length) throws IOException {
-    ByteBuffer target = ByteBuffer.allocate(length);
+  public void read(Directory directory, long position, ByteBuffer target) throws IOException {
     forEachPart(position, target, directory::read);
-    return target.array();
   }
 
   public void writeAndForce(Directory directory, long position, ByteBuffer source)

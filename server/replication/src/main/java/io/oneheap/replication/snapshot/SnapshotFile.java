@@ -7,6 +7,7 @@ import io.oneheap.replication.block.Point;
 import io.oneheap.replication.block.Preamble;
 import io.oneheap.replication.disk.Directory;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 
 /**
@@ -37,7 +38,7 @@ public record SnapshotFile(String name, Point point, long bytes) implements Bloc
   }
 
   @Override
-  public byte[] read(Directory directory, long position, int length) throws IOException {
-    return Bytes.read(directory, name, Preamble.BYTES + position, length);
+  public void read(Directory directory, long position, ByteBuffer target) throws IOException {
+    directory.read(name, Preamble.BYTES + position, target);
   }
 }

@@ -159,6 +159,11 @@ public final class Cells {
     return table.warm(id);
   }
 
+  /** See {@link IdTable#warmAll}. */
+  public void warmAddresses(long[] ids) {
+    warmed = table.warmAll(ids, ids.length);
+  }
+
   /** Passes on each id in turn, with its object's header in the processor's cache. */
   public void withHeadersWarm(long[] ids, LongConsumer action) {
     for (int from = 0; from < ids.length; from += MAX_WARMED_CELLS) {
