@@ -9,7 +9,8 @@ package io.oneheap.replication.base;
  * @param cacheBytes how much of the forced log stays in memory for mirrors that lag
  * @param windowBytes how much a mirror may have been sent and not yet have forced
  * @param lagBytes how much log is kept for a mirror that is behind, or twice the snapshot if more
- * @param snapshotAfterBytes how much log calls for a snapshot, or the last one's size if more
+ * @param snapshotAfterBytes how much log calls for a snapshot, or the last one's size if more. It
+ *     also scales the bound on a replay, which may call for one sooner
  * @param snapshotBytesPerSecond the pace of sending a snapshot, and the fastest of writing one
  * @param lowDiskBytes the free space below which the status warns
  */

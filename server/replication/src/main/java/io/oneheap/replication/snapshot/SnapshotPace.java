@@ -37,7 +37,7 @@ final class SnapshotPace {
    * Returns the bytes that are due.
    *
    * @param keptBytes the old versions that the snapshot holds in memory
-   * @param isAwaited whether somebody waits for the snapshot, as for a backup
+   * @param isAwaited whether the snapshot is late, or somebody waits for it, as for a backup
    */
   double dueBytes(
       long nowNanos, long logPosition, long madeBytes, long keptBytes, boolean isAwaited) {

@@ -1,5 +1,6 @@
 package io.oneheap.replication.storage;
 
+import io.oneheap.protocol.Input;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.replication.block.Block;
@@ -23,19 +24,27 @@ public final class Applier {
   private final StateMachine machine;
   private final Log log;
   private final Snapshots snapshots;
+  private final ReplayCost cost;
   private final long passBytes;
   private Snapshots.@Nullable Reading restoring;
   private RecordReader records;
   private BlockReader reader;
   private Point applied = Point.ORIGIN;
   private boolean behind;
+  private boolean hasCaughtUp;
 
-  Applier(StateMachine machine, Log log, Snapshots snapshots, ReplicaSettings settings) {
+  Applier(
+      StateMachine machine,
+      Log log,
+      Snapshots snapshots,
+      ReplayCost cost,
+      ReplicaSettings settings) {
     this.machine = machine;
     this.log = log;
     this.snapshots = snapshots;
+    this.cost = cost;
     this.passBytes = Math.min(BLOCKS_PER_PASS * settings.blockBytes(), MAX_PASS_BYTES);
-    this.records = new RecordReader(machine::foresee, machine::apply);
+    this.records = new RecordReader(machine::foresee, this::apply);
     this.reader = log.reader(0);
   }
 
@@ -56,6 +65,11 @@ public final class Applier {
   /** Returns whether the last pass ran out of time, rather than of blocks. */
   public boolean isBehind() {
     return behind;
+  }
+
+  /** Returns whether it has run out of saved log at some time since it last loaded a snapshot. */
+  boolean hasCaughtUp() {
+    return hasCaughtUp;
   }
 
   public long restoredBytes() {
@@ -82,6 +96,7 @@ public final class Applier {
     while (!needsSnapshot() && reader.position() < passEnd) {
       Block block = applied.position() < stop ? log.poll(reader, limit) : null;
       if (block == null) {
+        hasCaughtUp |= reader.position() >= limit;
         return;
       }
       records.read(block);
@@ -92,6 +107,11 @@ public final class Applier {
     behind = !needsSnapshot();
   }
 
+  private void apply(long position, Input record) {
+    cost.applied(record.remaining());
+    machine.apply(position, record);
+  }
+
   private void restore() {
     Snapshots.Reading reading =
         restoring != null && restoring.file().equals(snapshots.latest()) ? restoring : begin();
@@ -100,10 +120,11 @@ public final class Applier {
     }
     if (reading.doneBytes() == reading.file().bytes()) {
       applied = reading.file().point();
-      records = new RecordReader(machine::foresee, machine::apply);
+      records = new RecordReader(machine::foresee, this::apply);
       reader = log.reader(applied.position());
       reading.close();
       restoring = null;
+      cost.snapshotLoaded();
       machine.restored();
     }
   }
@@ -113,6 +134,7 @@ public final class Applier {
       restoring.close();
     }
     applied = Point.ORIGIN;
+    hasCaughtUp = false;
     records = new RecordReader(chunks -> {}, (position, chunk) -> machine.restore(chunk));
     machine.reset();
     restoring = snapshots.read();

@@ -27,6 +27,7 @@ public final class ReplicaStorage {
   private final IdentityWriter identity;
   private final Log log;
   private final Snapshots snapshots;
+  private final ReplayCost replayCost;
   private final Applier applier;
   private final Holds holds;
   private final LogClaims claims;
@@ -67,7 +68,8 @@ public final class ReplicaStorage {
             contents.history(),
             contents.snapshot().point().position());
     this.snapshots = new Snapshots(disk, settings, contents.snapshot());
-    this.applier = new Applier(context.machine(), log, snapshots, settings);
+    this.replayCost = new ReplayCost(settings);
+    this.applier = new Applier(context.machine(), log, snapshots, replayCost, settings);
     this.holds = new Holds(context.timing());
     this.claims = new LogClaims(context.timing());
     this.leftovers = contents.damage();
@@ -319,15 +321,16 @@ public final class ReplicaStorage {
     Timing timing = context.timing();
     if (checkpoint != null) {
       boolean isAwaited = checkpoint == forBackup || mending || isLow();
-      if ((isAwaited || !pauses) && !checkpoint.advance(applier.applied().position(), isAwaited)) {
+      boolean isUrgent =
+          isAwaited
+              || replayCost.isSnapshotLate(checkpoint.writtenBytes(), snapshots.latest().bytes());
+      if ((isAwaited || !pauses) && !checkpoint.advance(applier.applied().position(), isUrgent)) {
         checkpoint = null;
         checkpointSlack = drawSlack();
       }
       return;
     }
-    Point point = applier.applied();
-    boolean due = point.position() - snapshots.position() > checkpointSlack * checkpointBytes();
-    if ((due || mending)
+    if ((isCheckpointDue() || mending)
         && timing.nowNanos() >= nextCheckpointNanos
         && !applier.needsSnapshot()
         && !snapshots.isCrowded()) {
@@ -335,7 +338,16 @@ public final class ReplicaStorage {
     }
   }
 
+  // One that began during a replay would slow it, and have to keep most objects' old versions.
+  private boolean isCheckpointDue() {
+    long logBytes = applier.applied().position() - snapshots.position();
+    return applier.hasCaughtUp()
+        && (logBytes > checkpointSlack * checkpointBytes()
+            || replayCost.callsForSnapshot(checkpointSlack));
+  }
+
   private Checkpoint beginCheckpoint(Runnable committed) {
+    Runnable shortenReplay = replayCost.snapshotBegun();
     Timing timing = context.timing();
     Point point = applier.applied();
     nextCheckpointNanos = timing.nowNanos() + UPKEEP_NANOS; // Stands only if this one fails.
@@ -343,6 +355,7 @@ public final class ReplicaStorage {
         snapshots.draft(
             point,
             () -> {
+              shortenReplay.run();
               checkpointed();
               committed.run();
             });
@@ -365,7 +378,7 @@ public final class ReplicaStorage {
     }
   }
 
-  // Snapshots thus never write more than the log does.
+  // Snapshots thus write no more than the log does, unless a replay would take too long.
   private long checkpointBytes() {
     return Math.max(settings.snapshotAfterBytes(), snapshots.latest().bytes());
   }
