@@ -74,3 +74,19 @@ This covers the changes to existing tests and checkers from 81fed22f to 542003db
 | `RandomMovesTest`'s three pinned seeds | They had drifted, and are now scripts with direct assertions. `aNewStripeThatOwnsNothingCostsNoMoment` counts a message, and does not reach the original exception |
 | `HandedCopiesIT`, `EvictedValuesIT`, `SlowActiveTest`, `WarmUpIT`, `alerts-test.yml` | Stricter. Four expected failures must now pass |
 | `SabotageTest`, `LevelsIT`, `ShippingIT`, `CallsTest`, `CostsIT`, `ExpiryTest`, `CollectorPaceTest`, `HoldersTest`, `ScratchStripeTest`, `ChangeWeaverTest` | Yes. They follow the code's names, or only gain cases |
+
+## What was then tightened
+
+| Found looser | Now |
+|---|---|
+| The bound of 1,599 invalidations | 1,099: one early grant in six may cost one more. There are 1,047 |
+| The excuse for an expiry after a lost batch | A server must die before another that had died is in step again. The line excuses the node only on the stripe that logged it |
+| `outlastEvictions` | It waits only after an operator's eviction, as it first did. The audit waits until every node is welcomed, which an evicted one is not |
+| The writer whose recall was lost | `aWriterWhoseRecallWasLostSucceeds`, at levels 2 and 3 |
+| The safeguard for new objects at level 3 | There it is one of two, since the check-in's filter has the new object too. A test shows that either is enough, and that the story fails without both |
+| `KnownBatch.isInherited` | Removed. The simulator still takes the server's word for which batches are inherited |
+
+With these, 600 seeds from 63600000 on one stripe, and 400 from 63601000 on two to four, all passed. In them 35 nodes expired over a lost batch.
+
+Two later changes were read too, and both are as strict. Each test was also run without the fix that it guards, and failed.
+`AtomicityIT.aBodyLeavesAllItsLocks…` (3be79d658) has the same assertions, with both locks on one stripe. `FramesTest` (cb0f96539) is new, and replaced nothing.

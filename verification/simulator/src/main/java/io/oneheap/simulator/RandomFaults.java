@@ -175,7 +175,7 @@ final class RandomFaults {
 
   /** An eviction cannot be healed. It takes a lease, of time in which the stripe can save. */
   void outlastEvictions() {
-    if (evicted || simulation.trace.count("reliedOn") > 0) {
+    if (evicted) {
       simulation.awaitAllInStep();
       world.runFor(ServerSettings.LEASE_NANOS + World.SECOND);
     }

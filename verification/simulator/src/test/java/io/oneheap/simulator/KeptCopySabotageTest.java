@@ -13,12 +13,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KeptCopySabotageTest {
   private static final Cut SECOND_LEVEL =
       new Cut("node.engine.core.Resumption", "checkIn", "level", 2);
+  private static final Cut NOT_GIVEN_UP =
+      new Cut("node.engine.core.Resumption", "onWelcome", "forEachUnsettled", NOTHING);
+  private static final Cut NO_MISSED_INVALIDATIONS =
+      new Cut("stripe.commit.LatestChanges", "forEachSince", "accept", NOTHING);
 
   @Test
   void withoutTheMissedInvalidationsALockShowsAnOldCopy() {
     assertBreaks(
         Promise.ACQUIRER_SEES_EARLIER_RELEASES.name(),
-        new Cut("stripe.commit.LatestChanges", "forEachSince", "accept", NOTHING),
+        NO_MISSED_INVALIDATIONS,
         "anInvalidationThatDiedWithTheActiveIsRepeated");
   }
 
@@ -52,7 +56,8 @@ class KeptCopySabotageTest {
         "afterAFailoverALookUpAndAChangeNeedNoFetchGrantOrCatchUp",
         "anInvalidationThatDiedWithTheActiveIsRepeated",
         "aKeptCoverIsRecalledByTheNewActive",
-        "aCoverWhoseRecallWasLostIsNotKept"
+        "aCoverWhoseRecallWasLostIsNotKept",
+        "aWriterWhoseRecallWasLostSucceeds"
       })
   void belowTheThirdLevelNamesWithinTheCheckInDoAsWell(String story) throws Exception {
     new Sabotage(SECOND_LEVEL).play(KeptCopyScenariosTest.class, story);
@@ -81,12 +86,23 @@ class KeptCopySabotageTest {
 
   @Test
   void unlessTheNodeGivesItUpANewObjectPassesForFollowed() {
-    Cut cut = new Cut("node.engine.core.Resumption", "onWelcome", "forEachUnsettled", NOTHING);
-    String story = "anObjectThatAPartCreatedWhileTheLinkWasDownIsNotKept";
-
-    assertThatThrownBy(
-            () -> new Sabotage(SECOND_LEVEL, cut).play(KeptCopyScenariosTest.class, story))
+    assertThatThrownBy(() -> playNewObject(SECOND_LEVEL, NOT_GIVEN_UP))
         .hasMessageContaining("the new object is followed");
+  }
+
+  /** There the check-in's filter has the new object, so the active invalidates it as well. */
+  @Test
+  void atTheThirdLevelEitherOfTwoSafeguardsPreventsThat() throws Exception {
+    playNewObject(NOT_GIVEN_UP);
+    playNewObject(NO_MISSED_INVALIDATIONS);
+
+    assertThatThrownBy(() -> playNewObject(NOT_GIVEN_UP, NO_MISSED_INVALIDATIONS))
+        .hasMessageContaining("the new object is followed");
+  }
+
+  private static void playNewObject(Cut... cuts) throws Exception {
+    new Sabotage(cuts)
+        .play(KeptCopyScenariosTest.class, "anObjectThatAPartCreatedWhileTheLinkWasDownIsNotKept");
   }
 
   private static void assertBreaks(String message, Cut cut, String story) {

@@ -147,6 +147,18 @@ class KeptCopyScenariosTest extends StripesStory {
     sim.faults.healAll();
   }
 
+  @Test
+  void aWriterWhoseRecallWasLostSucceeds() {
+    coverOn(b);
+    holdMessagesTo(b, 1);
+    var writer = waits(a.thread().increment(one.detail(), one.neighbour()));
+    reconnect(b, 1);
+
+    succeeds(writer);
+    assertThat(b.handle(two.lock()).cover).as("the recalled cover").isNull();
+    sees(b.thread().readLocked(one.neighbour()), one.neighbour(), 1);
+  }
+
   /** Stripe 0 has voted, and applies the part before the node has heard stripe 1's vote. */
   @Test
   void anObjectThatAPartCreatedWhileTheLinkWasDownIsNotKept() {

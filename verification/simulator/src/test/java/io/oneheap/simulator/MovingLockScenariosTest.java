@@ -67,9 +67,9 @@ class MovingLockScenariosTest extends Story {
     assertThat(grantsAwaited.getMax()).isLessThanOrEqualTo(2L * nodes.size() + 2);
     assertThat(counted("grant")).isLessThanOrEqualTo(2L * nodes.size() * rounds);
     assertThat(counted("recall")).isLessThanOrEqualTo(counted("grant"));
-    // A save may outdate the copy that goes ahead of an early grant.
+    // A save may outdate the copy that goes ahead of an early grant, but that must stay rare.
     assertThat(counted("invalidate"))
-        .isLessThanOrEqualTo(counted("grant") + counted("grantIsNear") + nodes.size());
+        .isLessThanOrEqualTo(counted("grant") + counted("grantIsNear") / 6 + nodes.size());
     assertThat(counted("fetch")).isZero();
     heapHas(one.field(), 3 * nodes.size() * rounds);
   }

@@ -8,6 +8,7 @@ import io.oneheap.OutcomeUnknownException;
 import io.oneheap.simulator.trace.Promise;
 import io.oneheap.simulator.world.World;
 import io.oneheap.stripe.settings.ServerSettings;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +38,8 @@ public final class Excuses {
     /** Whether a stripe has ever lacked two servers at once. */
     boolean hasBeenDown;
 
-    // On a route: the stripe's deaths before the last welcome, and whether a held batch may be
-    // lost.
-    long deathsBeforeWelcome;
+    // On a route: the stripe's count at the last welcome, and whether a held batch may be lost.
+    long jointCrashesBeforeWelcome;
     boolean mayLackHeldBatch;
 
     Runnable begin() {
@@ -62,6 +62,10 @@ public final class Excuses {
   private final Map<Route, Trouble> routes = new LinkedHashMap<>();
   private final List<Trouble> stripes;
   private final long[] views;
+
+  /** What the server that is running has logged of lost batches. A line names no stripe. */
+  private final List<String> evictionsInPass = new ArrayList<>();
+
   private boolean isPartStranded;
   private boolean isReaderAwaited;
 
@@ -129,28 +133,32 @@ public final class Excuses {
 
   void welcomed(SimulatedNode node, Wire wire) {
     Trouble route = troubleOf(node.host(), wire.stripe);
-    route.deathsBeforeWelcome = wire.deathsAtCheckIn;
+    route.jointCrashesBeforeWelcome = wire.jointCrashesAtCheckIn;
     route.mayLackHeldBatch = false;
   }
 
-  /** It takes the deaths of two servers to lose a batch that a node has relied on. */
+  /** Two servers must crash together to lose a batch that a node has relied on. */
   void namesHeldBatch(SimulatedNode node, int stripe) {
     Trouble route = troubleOf(node.host(), stripe);
-    route.mayLackHeldBatch = cluster.stripes.get(stripe).deaths - route.deathsBeforeWelcome >= 2;
+    route.mayLackHeldBatch =
+        cluster.stripes.get(stripe).jointCrashes > route.jointCrashesBeforeWelcome;
   }
 
-  /** A stripe lets a node expire if that has relied on a lost batch. */
   private void readLog(String line) {
     if (line.contains("a batch that no disk had")) {
-      cluster.trace.add("nodes that saw a lost batch", 1);
-      List<Route> justified =
-          routes.keySet().stream()
-              .filter(route -> line.startsWith("Node " + route.node + " "))
-              .filter(route -> troubleOf(route.node, route.stripe).mayLackHeldBatch)
-              .toList();
-      Promise.NO_FAILURE_WITHOUT_CAUSE.check(!justified.isEmpty(), "%s", line);
-      justified.forEach(route -> excuseExpiry(troubleOf(route.node, route.stripe)));
+      evictionsInPass.add(line);
     }
+  }
+
+  /** A stripe lets a node expire if that has relied on a batch which this same stripe has lost. */
+  void passEnded(int stripe) {
+    for (String line : evictionsInPass) {
+      cluster.trace.add("nodes that saw a lost batch", 1);
+      Trouble route = troubleOf(line.split(" ", -1)[1], stripe);
+      Promise.NO_FAILURE_WITHOUT_CAUSE.check(route.mayLackHeldBatch, "stripe %d: %s", stripe, line);
+      excuseExpiry(route);
+    }
+    evictionsInPass.clear();
   }
 
   void checkExpiry(SimulatedNode node, int stripe) {

@@ -264,6 +264,12 @@ public final class SimulatedNode {
         .allMatch(stripe -> views[stripe.index] == stripe.active().status().view());
   }
 
+  /** An active that has evicted the node does not welcome it, though its lease may still run. */
+  public boolean isWelcomedEverywhere() {
+    return cluster.members().stream()
+        .allMatch(stripe -> core.memberships().get(stripe.index).isInTouch());
+  }
+
   public int dials() {
     return dials;
   }
@@ -289,7 +295,7 @@ public final class SimulatedNode {
     switch (message.kind()) {
       case "checkIn" -> {
         checkedInOn[wire.stripe] = wire;
-        wire.deathsAtCheckIn = cluster.stripes.get(wire.stripe).deaths;
+        wire.jointCrashesAtCheckIn = cluster.stripes.get(wire.stripe).jointCrashes;
         long view = ((CheckIn) message.arguments().get(0)).view();
         cluster.excuses.checksIn(wire.stripe, view, views[wire.stripe]);
         views[wire.stripe] = view;
@@ -343,7 +349,6 @@ public final class SimulatedNode {
   private void inherit(long lock) {
     if (!inherited.isEmpty()) {
       cluster.trace.note(this, "lock passes on early", lock, inherited);
-      inherited.forEach(batch -> batch.isInherited = true);
       inherited.addAll(behindLocks.getOrDefault(lock, List.of()));
       behindLocks.put(lock, List.copyOf(inherited));
       inherited.clear();

@@ -20,8 +20,8 @@ public final class SimulatedStripe {
   /** What a server that starts from now on is told. */
   public long capacityBytes = Setup.ROOMY;
 
-  /** How often its servers have died. */
-  long deaths;
+  /** How often one of its servers has died before another that had died was in step again. */
+  long jointCrashes;
 
   /** Its servers' file. That lists no later spare, and no move in another stripe. */
   Topology file;

@@ -111,8 +111,8 @@ public final class Wire implements Connection, Connection.Listener {
 
   final int stripe;
 
-  /** How many of the stripe's servers had died when the node last began a check-in here. */
-  long deathsAtCheckIn;
+  /** The stripe's count when the node last began a check-in here. */
+  long jointCrashesAtCheckIn;
 
   public final Valve toServer = new Valve();
   public final Valve toNode = new Valve();

@@ -30,9 +30,6 @@ public final class KnownBatch {
   final List<LockedCell.Version> versions = new ArrayList<>(2);
   public Fate fate = Fate.DRAFT;
 
-  /** Whether another node has been sent it with a lock, ahead of its save. */
-  public boolean isInherited;
-
   /** The batches that its thread had read before they were known to be saved. */
   List<KnownBatch> builtOn = List.of();
 
