@@ -175,6 +175,8 @@ class EvictedValuesIT extends TwoNodes {
               if (!Await.within(Duration.ofSeconds(60), () -> isCleared(toDropped))) {
                 throw new IllegalStateException("What nothing holds was never cleared");
               }
+              // The node may let go of the others in a later pass.
+              Await.within(Duration.ofSeconds(20), () -> isCleared(toDropped) && notes.size() < 2);
               assertThat(kept).map(notes::get).containsExactly("noted", "noted");
             });
   }

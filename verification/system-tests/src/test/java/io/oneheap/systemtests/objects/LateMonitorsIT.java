@@ -37,6 +37,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A service's or a value's monitor keeps out other nodes from its first use of shared data. */
 class LateMonitorsIT extends TwoNodes {
   private static final Duration LIMIT = Duration.ofSeconds(30);
+  private static final Duration TIME_TO_GET_IN = Duration.ofMillis(200);
   private static final int CALLS = 3_000;
 
   @TempDir File directory;
@@ -59,6 +60,10 @@ class LateMonitorsIT extends TwoNodes {
     final LongAdder visits = new LongAdder();
     volatile boolean isOpen;
     int sold;
+
+    synchronized int sold() {
+      return sold;
+    }
 
     synchronized void setSold(int sold) {
       this.sold = sold;
@@ -159,7 +164,7 @@ class LateMonitorsIT extends TwoNodes {
         "statement"
       })
   void theVeryFirstUseWaitsForTheOtherNode(String use) {
-    assertThat(getsPastAlice(use)).isFalse();
+    assertThat(getsPastAlice(use, TIME_TO_GET_IN)).isFalse();
   }
 
   @Test
@@ -167,12 +172,13 @@ class LateMonitorsIT extends TwoNodes {
       value = "singleton-monitor-two-nodes: the thread itself uses nothing shared",
       withExceptions = AssertionError.class)
   void soDoesOneByAThreadThatItStarts() {
-    assertThat(getsPastAlice("thread")).isFalse();
+    assertThat(getsPastAlice("thread", LIMIT)).isFalse();
   }
 
-  private boolean getsPastAlice(String use) {
+  private boolean getsPastAlice(String use, Duration stay) {
     File left = new File(directory, "left");
-    Pending<Void> holding = alice.start(heap -> stayUntilBobComes(heap, named(use), use, left));
+    Pending<Void> holding =
+        alice.start(heap -> stayUntilBobComes(heap, named(use), use, left, stay));
     boolean isPast =
         bob.call(
             heap -> {
@@ -181,19 +187,20 @@ class LateMonitorsIT extends TwoNodes {
               Service service = named(use);
               comeAfterAlice(heap, use);
               service.call(() -> make(use, show, left));
-              return !left.exists();
+              return left.createNewFile();
             });
     holding.get();
     return isPast;
   }
 
-  private static void stayUntilBobComes(Heap heap, Object lock, String name, File left)
-      throws Exception {
+  /** Whoever makes the file first has won: Alice as she leaves, or Bob once he is past her. */
+  private static void stayUntilBobComes(
+      Heap heap, Object lock, String name, File left, Duration stay) throws Exception {
     synchronized (lock) {
       AtomicInteger step = heap.root(name + " step", AtomicInteger::new);
       step.set(1);
       assertThat(Await.within(LIMIT, () -> step.get() == 2)).isTrue();
-      Thread.sleep(200); // Time for the other node to get in, if it could.
+      Await.within(stay, left::exists);
       left.createNewFile();
     }
   }
@@ -245,7 +252,8 @@ class LateMonitorsIT extends TwoNodes {
   void aStoredStringTakesTheSharedLockAtTheDoor() {
     File left = new File(directory, "left");
     Pending<Void> holding =
-        alice.start(heap -> stayUntilBobComes(heap, storedId(heap), "stored", left));
+        alice.start(
+            heap -> stayUntilBobComes(heap, storedId(heap), "stored", left, TIME_TO_GET_IN));
     bob.run(
         heap -> {
           Object id = storedId(heap);
@@ -268,7 +276,7 @@ class LateMonitorsIT extends TwoNodes {
     List<Pending<Integer>> runs =
         Stream.of(alice, bob).map(node -> node.submit(heap -> sellInBursts(heap, kind))).toList();
     int sales = runs.stream().mapToInt(Pending::get).sum();
-    alice.run(heap -> assertThat(heap.root("bursts " + kind, Show::new).sold).isEqualTo(sales));
+    alice.run(heap -> assertThat(heap.root("bursts " + kind, Show::new).sold()).isEqualTo(sales));
   }
 
   private static int sellInBursts(Heap heap, String kind) throws Exception {

@@ -66,7 +66,22 @@ class ValueMonitorsIT extends TwoNodes {
       value = "value-monitor-is-local: these have neither a number nor a name",
       withExceptions = AssertionError.class)
   void norAreTheyInAnOptional() {
-    assertThat(meetingsUnder("optional")).isZero();
+    Root<Box> root = share(() -> new Box(Optional.of(7)));
+    File flag = new File(directory, "inside");
+    Pending<Void> stay =
+        alice.start(
+            heap -> {
+              synchronized (heap.root(root.name(), Box::new).value) {
+                flag.createNewFile();
+                Await.within(LIMIT, () -> !flag.exists()); // Bob deletes it, if he gets in.
+                Files.deleteIfExists(flag.toPath());
+              }
+            });
+    Await.within(LIMIT, () -> flag.exists() || stay.isDone());
+    int meetings = bob.call(heap -> visitUnder(heap.root(root.name(), Box::new).value, flag));
+    stay.get();
+
+    assertThat(meetings).isZero();
   }
 
   @ParameterizedTest
@@ -308,7 +323,6 @@ class ValueMonitorsIT extends TwoNodes {
       case "decimal" -> new BigDecimal("12.50");
       case "date" -> LocalDate.of(2030, 1, 1);
       case "static" -> SENTINEL;
-      case "optional" -> Optional.of(7);
       default -> TimeUnit.DAYS;
     };
   }

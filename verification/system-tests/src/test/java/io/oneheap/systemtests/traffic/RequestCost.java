@@ -3,13 +3,16 @@ package io.oneheap.systemtests.traffic;
 import com.sun.management.ThreadMXBean;
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
+import io.oneheap.cluster.Await;
 import java.io.Serializable;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * What one request costs its node.
@@ -23,9 +26,15 @@ record RequestCost(
     implements Serializable {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
+  /** How often a node does its upkeep. */
+  private static final Duration TICK = Duration.ofMillis(25);
+
+  private static final int IDLE_TICKS = 20;
+
   /**
    * Makes the requests one by one, and returns the lower quartile of each count. That leaves out
-   * the node's ticks and renewals, which fall into more of the requests on a busy machine.
+   * the node's ticks and renewals, which fall into more of the requests on a busy machine. If the
+   * disks are so slow that a tick falls into most, what idle ticks allocate is taken off.
    */
   static RequestCost ofTypical(Heap heap, int requests, IntConsumer request) {
     long[] threadIds =
@@ -34,15 +43,27 @@ record RequestCost(
             .mapToLong(Thread::getId)
             .toArray();
     List<RequestCost> costs = new ArrayList<>();
+    long[] ticks = new long[requests];
     for (int i = 0; i < requests; i++) {
+      long began = System.nanoTime();
       costs.add(of(heap, threadIds, request, i));
+      ticks[i] = Math.round((System.nanoTime() - began) / (double) TICK.toNanos());
     }
+    long tickBytes = allocatedByATick(heap, threadIds);
     return new RequestCost(
-        quartile(costs, RequestCost::sleeps),
-        quartile(costs, RequestCost::allocatedBytes),
-        quartile(costs, RequestCost::bytesSent),
-        quartile(costs, RequestCost::bytesReceived),
-        quartile(costs, RequestCost::engineLocks));
+        quartile(costs.stream().mapToLong(RequestCost::sleeps)),
+        quartile(
+            IntStream.range(0, requests)
+                .mapToLong(i -> costs.get(i).allocatedBytes - ticks[i] * tickBytes)),
+        quartile(costs.stream().mapToLong(RequestCost::bytesSent)),
+        quartile(costs.stream().mapToLong(RequestCost::bytesReceived)),
+        quartile(costs.stream().mapToLong(RequestCost::engineLocks)));
+  }
+
+  private static long allocatedByATick(Heap heap, long[] threadIds) {
+    return quartile(
+        IntStream.range(0, IDLE_TICKS)
+            .mapToLong(i -> of(heap, threadIds, idle -> Await.sleep(TICK), i).allocatedBytes));
   }
 
   private static RequestCost of(Heap heap, long[] threadIds, IntConsumer request, int number) {
@@ -69,7 +90,8 @@ record RequestCost(
     return counts.acquisitions() - counts.laneAcquisitions();
   }
 
-  private static long quartile(List<RequestCost> costs, ToLongFunction<RequestCost> count) {
-    return costs.stream().mapToLong(count).sorted().toArray()[costs.size() / 4];
+  private static long quartile(LongStream counts) {
+    long[] sorted = counts.sorted().toArray();
+    return sorted[sorted.length / 4];
   }
 }
