@@ -77,7 +77,7 @@ public final class LockLists {
   private final Map<Step, Chain> steps = new HashMap<>();
 
   /** Saves a walk for each list that came from another table, and for the last of any others. */
-  private final Map<Chain, Chain> adopted = new IdentityHashMap<>(1);
+  private final IdentityHashMap<Chain, Chain> adopted = new IdentityHashMap<>(1);
 
   private List<Long> lastGiven = List.of();
   private Chain lastShared = Chain.EMPTY;
