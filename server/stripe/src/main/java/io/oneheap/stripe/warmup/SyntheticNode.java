@@ -48,6 +48,12 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
   static final int COUNT = 4;
   private static final int CALLS_PER_CONFIRMATION = 64;
 
+  /** Enough for the tables of grants to grow and split. */
+  private static final int IDLE_ITEMS = 10_000;
+
+  /** As long as a real token. */
+  private static final long IDLE_TOKEN = 1L << 55;
+
   private final int index;
   private final boolean sendsParts;
   private final RandomGenerator random;
@@ -262,9 +268,24 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
           .checkIn(
               new CheckIn(role.view(), index + 1L, welcomes == 0, welcomes + 1, through, 0, 0, ""));
       tokens.forEach((lock, token) -> stripe().claim(lock, Mode.WRITE, token));
+      claimIdleGrants();
       keepCopies();
       latestBatches.forEach(Runnable::run);
       stripe().checkedIn();
+    }
+  }
+
+  /** They are nearly all of a real check-in. No request is for these locks. */
+  private void claimIdleGrants() {
+    for (int i = 0; i < IDLE_ITEMS; i++) {
+      int item = ITEMS + i * COUNT + index;
+      stripe().claim(SampleData.bucket(item), Mode.READ, IDLE_TOKEN);
+      if (i % 2 == 0) {
+        stripe().claim(head(item), Mode.WRITE, i % 8 == 0 ? 0 : IDLE_TOKEN);
+      }
+      if (i % 16 == 0) { // Other nodes have looked up this key too.
+        stripe().claim(SampleData.bucket(item - index + random.nextInt(COUNT)), Mode.READ, IDLE_TOKEN);
+      }
     }
   }
 
