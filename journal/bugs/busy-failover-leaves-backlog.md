@@ -15,6 +15,11 @@ In the second run a mirror's warm-up took 88 s, and ended after the fault.
 **A guess that did not hold.** A hot lock that keeps moving was suspected. In the simulator, 60 nodes rushed for one seat map on four stripes while an active froze.
 In three runs the lock moved at most nine times, and the rate was back within a second, with one later dip of a second.
 
+**Compiled code, counted.** In one run of `day` on four full cores, with a frozen active and a warm-up that had nearly ended, the new active's JVM threw compiled code away 106 times in its first second.
+It then compiled about 28 methods a second for 17 s, against 4 before. The places were spread over the network library, the loop and the locks, and no few of them stood out. The rate was 60 to 80% of the earlier one for 7 s. The cores could not quite serve the load before the fault either.
+
+**Two actives on one machine** are the other suspect at 200 nodes, and [that is mended](active-changes-with-no-fault.md#two-actives-on-one-machine). Naming copies took a twelfth of a new active's time in `CrowdFailover`, and reviewing the list of holders a twenty-fifth.
+
 **Not done.** What is left is to make a new active faster, or to drop calls, which the promises forbid.
 
 **Test.** The open case `busy-failover-leaves-backlog`.

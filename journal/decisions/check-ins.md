@@ -70,6 +70,10 @@ A driver checked in 200 nodes with 3,750 read and 2,050 write grants each, throu
 So the check-ins take half the time, and a little more than was saved is spent later, at about 1% of the thread. The sizing alone is within the noise.
 `CrowdFailover` on four cores showed no gain: its last node waited 1.0 s before and 1.5 s after, in one run each. There the nodes, the compilers and a mirror's unfinished warm-up filled the cores, and the index fell to 17 samples of 126.
 
+A mirror's warm-up claimed no read grant, so its compiled code knew only the rarer kind of claim. Its check-ins now have idle claims too. After that warm-up, the driver's first failover took 216 and 229 ms, against 241 and 254.
+
+What is left is about 125 ns a claim: 37% for the index of write grants, 16% for the node's table, and 15% for decoding. The floor is about 20 ns, for decoding and one store in the processor's cache.
+
 | Not built | Why not |
 |---|---|
 | Welcome a node first, and let the log's list stand for its idle claims until they come | The active's work is the same, only later, and it then has a backlog too. A visitor's lock would wait for the node's last slice, or need a new question. The node would have to claim a lock before any other word about it, and a claim could cross a grant or a return. That is a new rule for two holders to slip through, and needs a model |

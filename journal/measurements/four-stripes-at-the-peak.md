@@ -69,3 +69,5 @@ The first second after that had a p99 of 34 ms. The harness drops its queue betw
 3. Let a node work before its idle claims are read, now that the log lists who may hold what.
 4. Put off the role's return until the load is light, unless two actives share a machine.
 5. Trace the 16 s after a cut-off.
+
+Steps 2 and 4 are [built](../bugs/active-changes-with-no-fault.md). For step 3, claims became [cheaper to read](../decisions/check-ins.md#cheaper-claims) instead. Step 5 has [two suspects](../bugs/busy-failover-leaves-backlog.md).

@@ -284,7 +284,8 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
         stripe().claim(head(item), Mode.WRITE, i % 8 == 0 ? 0 : IDLE_TOKEN);
       }
       if (i % 16 == 0) { // Other nodes have looked up this key too.
-        stripe().claim(SampleData.bucket(item - index + random.nextInt(COUNT)), Mode.READ, IDLE_TOKEN);
+        stripe()
+            .claim(SampleData.bucket(item - index + random.nextInt(COUNT)), Mode.READ, IDLE_TOKEN);
       }
     }
   }
