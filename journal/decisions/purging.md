@@ -56,4 +56,4 @@ Zeroing every byte as it is freed would need no walk, but every batch would pay 
 | Three real servers under load and a `backup --follow`, with about 700 wipes and 15 kills, pauses and switchovers | Nothing acknowledged was lost, and the archive restored whole |
 | Two stripes with TLS, under load on four cores, beside a backup and a follower | One purge took 36 s. The next had not ended after 60 s, since a busy node on G1 still held garbage |
 
-An earlier run with kills found [a fault on one stripe](../bugs/purge-frees-held-object.md). No purge was timed on a large store.
+An earlier run with kills found [a fault on one stripe](../bugs/purge-frees-held-object.md). Later, [three purges under a steady load](restarts.md#under-load) all ended. No purge was timed on a large store.

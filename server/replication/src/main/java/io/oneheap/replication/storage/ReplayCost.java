@@ -12,7 +12,7 @@ final class ReplayCost {
   /** What any record costs beside its bytes, mostly in cache misses. */
   private static final int RECORD_COST = 384;
 
-  /** With the default settings, this gives 12 GiB, or about 40 s. */
+  /** With the default settings, this gives 12 GiB, or about 45 s. */
   private static final double BOUND_PER_LEAST_LOG = 192;
 
   private final double bound;
