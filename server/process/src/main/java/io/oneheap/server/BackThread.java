@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Chooses the thread that runs the active's back. Handing work to another thread costs a wake-up,
- * so the front runs the back itself until that has much to do, and always on few processors.
+ * so the front runs the back itself until one of them has much to do, and always on few processors.
  */
 final class BackThread implements AutoCloseable {
   /** With fewer, one more busy thread would only be in the way of the others. */
@@ -24,8 +24,14 @@ final class BackThread implements AutoCloseable {
   private static final double BUSY_SHARE =
       Double.parseDouble(System.getProperty("io.oneheap.back.busy", "0.35"));
 
-  /** It keeps the thread down to this share. */
-  private static final double IDLE_SHARE = BUSY_SHARE * 4 / 7;
+  /** Requests begin to queue for a thread that is this busy with both halves. */
+  private static final double CROWDED_SHARE = 0.6;
+
+  /** A back with less work than this could not relieve such a front. */
+  private static final double RELIEVING_SHARE = 0.1;
+
+  /** It keeps the thread down to this part of those shares. */
+  private static final double KEPT_PART = 2.0 / 3;
 
   private static final Logger LOG = LoggerFactory.getLogger(BackThread.class);
 
@@ -33,6 +39,7 @@ final class BackThread implements AutoCloseable {
   private static final long LINGER_NANOS = 200_000;
 
   private final LongSupplier clock;
+  private final LongSupplier frontCpuClock;
   private final Thread thread = new Thread(this::run, "oneheap-back");
   private final AtomicBoolean isDue = new AtomicBoolean();
   private final AtomicLong workedNanos = new AtomicLong();
@@ -44,9 +51,13 @@ final class BackThread implements AutoCloseable {
   private boolean isInUse;
   private long periodStartNanos;
   private long workedBeforeNanos;
+  private long frontBeforeNanos;
 
-  BackThread(LongSupplier clock) {
+  /** {@code frontCpuClock} tells how long the front's thread has run. Only that thread reads it. */
+  BackThread(LongSupplier clock, LongSupplier frontCpuClock) {
     this.clock = clock;
+    this.frontCpuClock = frontCpuClock;
+    this.frontBeforeNanos = frontCpuClock.getAsLong();
     this.periodStartNanos = clock.getAsLong();
   }
 
@@ -77,15 +88,28 @@ final class BackThread implements AutoCloseable {
     long nowNanos = clock.getAsLong();
     if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
       long worked = workedNanos.get();
-      double share = (double) (worked - workedBeforeNanos) / (nowNanos - periodStartNanos);
+      long front = frontCpuClock.getAsLong();
+      double periodNanos = (double) (nowNanos - periodStartNanos);
       boolean wasInUse = isInUse;
-      isInUse = share >= (wasInUse ? IDLE_SHARE : BUSY_SHARE) && thread.isAlive();
+      isInUse =
+          isWorthThread(
+                  (front - frontBeforeNanos) / periodNanos,
+                  (worked - workedBeforeNanos) / periodNanos)
+              && thread.isAlive();
       if (isInUse && !wasInUse) {
         LOG.debug("The back takes its own thread");
       }
       periodStartNanos = nowNanos;
       workedBeforeNanos = worked;
+      frontBeforeNanos = front;
     }
+  }
+
+  private boolean isWorthThread(double frontShare, double backShare) {
+    double bothShare = isInUse ? frontShare + backShare : frontShare;
+    double part = isInUse ? KEPT_PART : 1;
+    return backShare >= part * BUSY_SHARE
+        || (bothShare >= part * CROWDED_SHARE && backShare >= part * RELIEVING_SHARE);
   }
 
   private void workTimed() {

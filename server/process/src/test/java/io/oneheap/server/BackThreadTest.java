@@ -13,6 +13,8 @@ class BackThreadTest {
   private final BlockingQueue<Thread> runners = new LinkedBlockingQueue<>();
   private volatile long nowNanos;
   private volatile long workNanos;
+  private long frontNanos;
+  private double frontShare;
 
   private void work() {
     nowNanos += workNanos;
@@ -30,6 +32,7 @@ class BackThreadTest {
         Thread.yield();
       }
       nowNanos += MILLI - workNanos;
+      frontNanos += (long) (frontShare * MILLI) + (runner.equals(back.thread()) ? 0 : workNanos);
       back.tick();
     }
     return runner;
@@ -38,7 +41,7 @@ class BackThreadTest {
   @Test
   @Timeout(60)
   void theBackHasItsOwnThreadOnlyWhileItHasMuchWork() throws InterruptedException {
-    try (BackThread back = new BackThread(() -> nowNanos)) {
+    try (BackThread back = new BackThread(() -> nowNanos, () -> frontNanos)) {
       back.start(this::work, 4);
       assertThat(runnerAt(back, 0.1)).isSameAs(Thread.currentThread());
       assertThat(runnerAt(back, 0.6)).isSameAs(back.thread());
@@ -48,8 +51,22 @@ class BackThreadTest {
 
   @Test
   @Timeout(60)
+  void itAlsoHasTheThreadWhileThatRelievesABusyFront() throws InterruptedException {
+    try (BackThread back = new BackThread(() -> nowNanos, () -> frontNanos)) {
+      back.start(this::work, 4);
+      frontShare = 0.9;
+      assertThat(runnerAt(back, 0.02)).isSameAs(Thread.currentThread());
+      frontShare = 0.5;
+      assertThat(runnerAt(back, 0.2)).isSameAs(back.thread());
+      frontShare = 0.1;
+      assertThat(runnerAt(back, 0.2)).isSameAs(Thread.currentThread());
+    }
+  }
+
+  @Test
+  @Timeout(60)
   void onFewProcessorsItAlwaysSharesTheFronts() throws InterruptedException {
-    try (BackThread back = new BackThread(() -> nowNanos)) {
+    try (BackThread back = new BackThread(() -> nowNanos, () -> frontNanos)) {
       back.start(this::work, 2);
       assertThat(runnerAt(back, 0.9)).isSameAs(Thread.currentThread());
     }

@@ -31,7 +31,8 @@
  *       every 50 ms.
  * </ul>
  *
- * <p>The back gets its own thread once its work takes 35% of the time, and gives it up below 20%.
+ * <p>The back gets its own thread once its work takes 35% of the time, or 10% while both halves
+ * together take 60%. It gives the thread up below two thirds of those shares.
  * Otherwise, and on fewer than four processors, the front runs each task itself. So a quiet server
  * wakes no second thread. Both halves check who touches their state, and a wrong caller stops the
  * server.
