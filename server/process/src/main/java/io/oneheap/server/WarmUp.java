@@ -114,12 +114,13 @@ final class WarmUp {
     for (int tick = 1; tick < ticks && !cancelled; tick++) {
       long startNanos = System.nanoTime();
       long startCpuNanos = threads.getCurrentThreadCpuTime();
-      stripe.tick(new GivingWay());
+      GivingWay givingWay = new GivingWay();
+      stripe.tick(givingWay);
       if (tick % TICKS_PER_VIEW == 0) {
         stripe.failOver();
       }
-      long tookNanos = System.nanoTime() - startNanos;
-      long waitNanos = tookNanos - (threads.getCurrentThreadCpuTime() - startCpuNanos);
+      long tookNanos = System.nanoTime() - startNanos - givingWay.givenNanos;
+      long waitNanos = Math.max(0, tookNanos - (threads.getCurrentThreadCpuTime() - startCpuNanos));
       // It takes half of one processor at most.
       LockSupport.parkNanos(tookNanos + RESTS_PER_WAIT * Math.min(waitNanos, LONGEST_WAIT_NANOS));
     }
@@ -138,6 +139,9 @@ final class WarmUp {
     private long yieldedNanos = System.nanoTime();
     private boolean isCrowded;
 
+    /** The time of its short yields. Those kept nobody waiting, so they earn no rest. */
+    long givenNanos;
+
     @Override
     @SuppressWarnings("ThreadPriorityCheck")
     public void run() {
@@ -146,6 +150,7 @@ final class WarmUp {
         Thread.yield();
         yieldedNanos = System.nanoTime();
         isCrowded = yieldedNanos - nowNanos >= LONG_YIELD_NANOS;
+        givenNanos += isCrowded ? 0 : yieldedNanos - nowNanos;
       }
     }
   }
