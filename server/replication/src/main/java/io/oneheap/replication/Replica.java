@@ -155,7 +155,18 @@ public final class Replica {
    * The mirrors must be of a release that knows held records.
    */
   public void awaitHeld() {
-    active().awaitHeld();
+    askHeld();
+    hurryHeld();
+  }
+
+  /** Does {@link #awaitHeld}, but lets a busy log's open block gather for as long as it would. */
+  public void askHeld() {
+    active().askHeld();
+  }
+
+  /** Ends that gathering for all that has been asked about. A flush must follow. */
+  public void hurryHeld() {
+    active().hurryHeld();
   }
 
   /**

@@ -71,9 +71,12 @@ public final class Reservations {
   private long asked;
   private long held;
 
-  // The locks whose grants wait for those records, and for later ones.
+  // The locks whose grants wait for the latest question, and for the next.
   private LongArrayList awaitAnswer = new LongArrayList();
   private LongArrayList awaitQuestion = new LongArrayList();
+
+  /** Whether a grant has come to wait for nothing but its entry, since the last flush. */
+  private boolean isUrgent;
 
   private long reviewDebt;
   private int toldExact;
@@ -137,6 +140,7 @@ public final class Reservations {
       return true;
     }
     (last.record() <= asked ? awaitAnswer : awaitQuestion).add(lock);
+    isUrgent |= isFree;
     return false;
   }
 
@@ -232,27 +236,36 @@ public final class Reservations {
   }
 
   /**
-   * Logs the entries that grants wait for, and asks a mirror about them. Returns whether it has.
-   * One question is out at a time, so a busy stripe asks about many entries at once.
+   * Logs the entries that grants wait for, and asks a mirror about them. Returns whether the log
+   * needs a flush. While a grant still waits for a recall, its entry is worth no extra block.
    */
   public boolean flush() {
-    if (awaitQuestion.isEmpty() || held < asked) {
-      return false;
+    boolean needsFlush = isUrgent || !awaitQuestion.isEmpty();
+    if (!awaitQuestion.isEmpty()) {
+      ask();
     }
+    if (isUrgent) {
+      isUrgent = false;
+      log.hurryHeld();
+    }
+    return needsFlush;
+  }
+
+  private void ask() {
     if (bytes.size() > 0) {
       append();
     }
-    asked = logged;
-    awaitAnswer = awaitQuestion;
+    long record = logged;
+    LongArrayList locks = awaitQuestion;
+    asked = record;
+    awaitAnswer = locks;
     awaitQuestion = new LongArrayList();
-    log.afterHeld(this::answered);
-    return true;
-  }
-
-  private void answered() {
-    held = asked;
-    awaitAnswer.forEach(onHeld);
-    awaitAnswer.clear();
+    log.afterHeldUnhurried(
+        () -> {
+          held = record;
+          locks.forEach(onHeld);
+          locks.clear();
+        });
   }
 
   void tick(long elapsedNanos, Collection<NodeLocks> nodes) {
