@@ -247,6 +247,11 @@ public final class Replica {
     return roles.pongs();
   }
 
+  /** Returns how long packets to all peers stand in queues, as they do if its network is full. */
+  public long queueingNanos() {
+    return roles.queueingNanos();
+  }
+
   /** Returns a frame that any thread may send to a peer, to stand in for a late heartbeat. */
   public static byte[] busyFrame() {
     return MessageCodec.encode(new Message.Busy());

@@ -12,14 +12,17 @@ public final class Pings {
 
   private final Timing timing;
   private final AverageDelay delay;
+  private final QueueingDelay queueing;
   private Ping heard = new Ping(0, 0, 0, 0);
   private @Nullable Pong answer;
   private boolean awaited;
   private long sinceNanos;
+  private long sentClockNanos;
 
   Pings(Timing timing) {
     this.timing = timing;
     this.delay = new AverageDelay(timing);
+    this.queueing = new QueueingDelay(timing);
   }
 
   /** Returns whether to send a ping now. */
@@ -29,11 +32,15 @@ public final class Pings {
       return false;
     }
     awaited = true;
+    sentClockNanos = timing.readClockNanos();
     sinceNanos = timing.nowNanos();
     return true;
   }
 
   void answered(Pong pong) {
+    if (awaited && answer != null) { // The first answer may be to the ping that opens a link.
+      queueing.roundTripTook(timing.readClockNanos() - sentClockNanos);
+    }
     answer = pong;
     awaited = false;
     sinceNanos = timing.nowNanos();
@@ -41,6 +48,10 @@ public final class Pings {
 
   public long delayNanos() {
     return delay.nanos();
+  }
+
+  public long queueingNanos() {
+    return queueing.nanos();
   }
 
   void received(Ping ping) {

@@ -11,7 +11,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class OutboxesTest implements Connection {
-  private final Outboxes outboxes = new Outboxes(new Counters(), new Pipeline(0), Long.MAX_VALUE);
+  private static final long MILLI = 1_000_000;
+
+  private long nowNanos;
+  private final Outboxes outboxes = new Outboxes(new Counters(), new Pipeline(0), () -> nowNanos, Long.MAX_VALUE);
   private final Outbox outbox = open();
   private final List<Outbox> others = Stream.generate(this::open).limit(200).toList();
   private int frames;
@@ -43,6 +46,41 @@ class OutboxesTest implements Connection {
     outbox.soon().invalidate(1);
     tick();
     assertThat(frames).isOne();
+  }
+
+  @Test
+  void whileTheNetworkQueuesManyNodesGetFewerFrames() {
+    assertThat(framesForAnAnswerEachMilli(2 * MILLI)).isEqualTo(30);
+    assertThat(framesForAnAnswerEachMilli(3 * MILLI)).isEqualTo(10);
+    assertThat(framesForAnAnswerEachMilli(40 * MILLI)).isEqualTo(3);
+
+    others.forEach(Outbox::close);
+    assertThat(framesForAnAnswerEachMilli(40 * MILLI)).isEqualTo(30);
+  }
+
+  @Test
+  void aPacedAnswerLeavesAtOnceAfterASilence_andOtherwiseWhenTheGapEnds() {
+    outboxes.pace(40 * MILLI);
+    for (int answer = 0; answer < 2; answer++) {
+      outbox.now().pong();
+      outboxes.flush();
+      assertThat(frames).isOne();
+    }
+
+    nowNanos += 10 * MILLI;
+    outboxes.flush();
+    assertThat(frames).isEqualTo(2);
+  }
+
+  private int framesForAnAnswerEachMilli(long queueingNanos) {
+    outboxes.pace(queueingNanos);
+    nowNanos += 100 * MILLI;
+    frames = 0;
+    for (int pass = 0; pass < 30; pass++, nowNanos += MILLI) {
+      outbox.now().pong();
+      outboxes.flush();
+    }
+    return frames;
   }
 
   private Outbox open() {

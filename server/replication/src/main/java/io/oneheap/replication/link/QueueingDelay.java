@@ -1,0 +1,28 @@
+package io.oneheap.replication.link;
+
+import io.oneheap.replication.base.Timing;
+
+/**
+ * How long a link's packets have lately stood in queues: what its round trips take beyond the
+ * quickest that it has ever had. So distance does not count. Nor does one slow trip among quick
+ * ones, which is more likely to have met a pause.
+ */
+final class QueueingDelay {
+  private final AverageDelay average;
+  private long quickestNanos = Long.MAX_VALUE;
+  private long lastNanos;
+
+  QueueingDelay(Timing timing) {
+    this.average = new AverageDelay(timing);
+  }
+
+  void roundTripTook(long nanos) {
+    quickestNanos = Math.min(quickestNanos, nanos);
+    average.sample(Math.max(0, Math.min(lastNanos, nanos) - quickestNanos));
+    lastNanos = nanos;
+  }
+
+  long nanos() {
+    return average.nanos();
+  }
+}
