@@ -38,7 +38,7 @@ public final class Pings {
   }
 
   void answered(Pong pong) {
-    if (awaited && answer != null) { // The first answer may be to the ping that opens a link.
+    if (awaited) {
       queueing.roundTripTook(timing.readClockNanos() - sentClockNanos);
     }
     answer = pong;

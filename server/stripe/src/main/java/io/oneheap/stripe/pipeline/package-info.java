@@ -32,10 +32,9 @@
  * </ul>
  *
  * <p>The back gets its own thread once its work takes 35% of the time, or 10% while both halves
- * together take 60%. It gives the thread up below two thirds of those shares.
- * Otherwise, and on fewer than four processors, the front runs each task itself. So a quiet server
- * wakes no second thread. Both halves check who touches their state, and a wrong caller stops the
- * server.
+ * together take 60%. It gives the thread up below two thirds of those shares. Otherwise, and on
+ * fewer than four processors, the front runs each task itself. So a quiet server wakes no second
+ * thread. Both halves check who touches their state, and a wrong caller stops the server.
  */
 @NullMarked
 package io.oneheap.stripe.pipeline;

@@ -14,7 +14,8 @@ class OutboxesTest implements Connection {
   private static final long MILLI = 1_000_000;
 
   private long nowNanos;
-  private final Outboxes outboxes = new Outboxes(new Counters(), new Pipeline(0), () -> nowNanos, Long.MAX_VALUE);
+  private final Outboxes outboxes =
+      new Outboxes(new Counters(), new Pipeline(0), () -> nowNanos, Long.MAX_VALUE);
   private final Outbox outbox = open();
   private final List<Outbox> others = Stream.generate(this::open).limit(200).toList();
   private int frames;
