@@ -247,9 +247,10 @@ public final class Replica {
     return roles.pongs();
   }
 
-  /** Returns how long packets to all peers stand in queues, as they do if its network is full. */
-  public long queueingNanos() {
-    return roles.queueingNanos();
+  /** Returns for how long a full network holds up the active's packets, and otherwise 0. */
+  public long congestionNanos() {
+    ActiveRole active = roles.serving();
+    return active == null ? 0 : active.congestionNanos();
   }
 
   /** Returns a frame that any thread may send to a peer, to stand in for a late heartbeat. */

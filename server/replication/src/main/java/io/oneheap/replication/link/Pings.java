@@ -50,8 +50,8 @@ public final class Pings {
     return delay.nanos();
   }
 
-  public long queueingNanos() {
-    return queueing.nanos();
+  public long congestionNanos() {
+    return queueing.excessNanos();
   }
 
   void received(Ping ping) {

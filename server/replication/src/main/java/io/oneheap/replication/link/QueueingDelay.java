@@ -8,6 +8,9 @@ import io.oneheap.replication.base.Timing;
  * neighbour agrees, since a lone slow one is more likely to have met a pause.
  */
 final class QueueingDelay {
+  /** A network may queue packets for this long without being full. */
+  private static final long TOLERATED_NANOS = 2_000_000;
+
   private final AverageDelay average;
   private long quickestNanos = Long.MAX_VALUE;
   private long lastNanos = Long.MAX_VALUE;
@@ -22,7 +25,8 @@ final class QueueingDelay {
     lastNanos = nanos;
   }
 
-  long nanos() {
-    return average.nanos();
+  /** Returns the part of the delay that shows a full network. */
+  long excessNanos() {
+    return Math.max(0, average.nanos() - TOLERATED_NANOS);
   }
 }

@@ -104,11 +104,6 @@ public final class Roles implements Link.Handler {
     return pongs;
   }
 
-  /** Returns the shortest of the links' queueing delays, or 0 if none is up. */
-  public long queueingNanos() {
-    return peers.up().stream().mapToLong(link -> link.pings().queueingNanos()).min().orElse(0);
-  }
-
   public Link accept(Connection connection) {
     return peers.accept(connection);
   }

@@ -20,8 +20,8 @@ class QueueingDelayTest {
   @Test
   void itFollowsAQueueThatComesAndGoes() {
     afterTrips(1);
-    assertThat(afterTrips(9)).isBetween(7 * MILLI, 8 * MILLI);
-    assertThat(afterTrips(1)).isLessThan(MILLI);
+    assertThat(afterTrips(9)).isBetween(5 * MILLI, 6 * MILLI);
+    assertThat(afterTrips(1)).isZero();
   }
 
   private long afterTrips(long... millis) {
@@ -30,6 +30,6 @@ class QueueingDelayTest {
       timing.tick();
       delay.roundTripTook(millis[trip % millis.length] * MILLI);
     }
-    return delay.nanos();
+    return delay.excessNanos();
   }
 }

@@ -51,8 +51,8 @@ class OutboxesTest implements Connection {
 
   @Test
   void whileTheNetworkQueuesManyNodesGetFewerFrames() {
-    assertThat(framesForAnAnswerEachMilli(2 * MILLI)).isEqualTo(30);
-    assertThat(framesForAnAnswerEachMilli(3 * MILLI)).isEqualTo(10);
+    assertThat(framesForAnAnswerEachMilli(0)).isEqualTo(30);
+    assertThat(framesForAnAnswerEachMilli(MILLI)).isEqualTo(10);
     assertThat(framesForAnAnswerEachMilli(40 * MILLI)).isEqualTo(3);
 
     others.forEach(Outbox::close);
@@ -73,8 +73,8 @@ class OutboxesTest implements Connection {
     assertThat(frames).isEqualTo(2);
   }
 
-  private int framesForAnAnswerEachMilli(long queueingNanos) {
-    outboxes.pace(queueingNanos);
+  private int framesForAnAnswerEachMilli(long congestionNanos) {
+    outboxes.pace(congestionNanos);
     nowNanos += 100 * MILLI;
     frames = 0;
     for (int pass = 0; pass < 30; pass++, nowNanos += MILLI) {
