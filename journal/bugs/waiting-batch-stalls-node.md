@@ -7,4 +7,4 @@ Fixed. That it caused the stall below is inferred from the record, which has no 
 - **Fix:** only a call that has not yet waited makes that check. The one that decides still comes as the batch leaves.
 - **Cost:** a batch that is doomed only during its wait, or that had already waited for something else, is refused when its copies have come, or times out. Nothing is saved either way.
 - **What remains:** a release that waits for a stripe where it holds no lock may encode its drafts again at each wake-up. Copies do not wake it.
-- **Test:** `WaitingBatchScenariosTest`, which fails without the fix.
+- **Test:** `WaitingBatchScenariosTest`, which fails without the fix. The same deck then kept every promise in four faults, which says little: the stall needs a large write at a hand-over.
