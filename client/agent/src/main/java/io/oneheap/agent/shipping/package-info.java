@@ -384,6 +384,8 @@
  * </table>
  */
 @NullMarked
+@OutOfLine
 package io.oneheap.agent.shipping;
 
+import io.oneheap.protocol.OutOfLine;
 import org.jspecify.annotations.NullMarked;
