@@ -69,9 +69,12 @@ class HandlesTest {
   void aLastingHandleKeepsOneWeakReferenceThroughItsEvictionsAndIsStillCollected() {
     Handle lasting = evict(1, null);
     handles.expectToLast(lasting);
-    Object first = evict(1, null).weak;
+    Object first = handles.entryAt(lasting.place);
 
-    assertThat((Object) evict(1, null).weak).isNotNull().isSameAs(first);
+    handles.hold(lasting);
+    assertThat(handles.entryAt(lasting.place)).isInstanceOf(WeakHandle.class).isSameAs(first);
+    handles.holdWeakly(lasting);
+    assertThat(handles.entryAt(lasting.place)).isSameAs(first);
     lasting = null;
     collect();
 
