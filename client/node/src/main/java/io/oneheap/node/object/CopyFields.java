@@ -1,5 +1,6 @@
 package io.oneheap.node.object;
 
+import io.oneheap.protocol.OutOfLine;
 import io.oneheap.protocol.Premises.Scope;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,7 @@ public abstract class CopyFields extends LockFreeFields {
    * Does {@link #copy(Slots)} in place, if only numbers change. Raise {@link #since} first. Returns
    * whether it did.
    */
+  @OutOfLine
   public boolean copyInPlace(Slots version, RecentVersions recent) {
     if (copy == null
         || version == copy

@@ -18,9 +18,13 @@ public final class NotedUses {
   /** Any thread may call this. */
   public void note(Handle handle) {
     if (handle.watched) {
-      handle.watched = false;
-      used.add(handle);
+      noteOutOfLine(handle);
     }
+  }
+
+  private void noteOutOfLine(Handle handle) {
+    handle.watched = false;
+    used.add(handle);
   }
 
   public @Nullable Handle next() {

@@ -1,10 +1,12 @@
 package io.oneheap.node.object;
 
 import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.OutOfLine;
 import io.oneheap.protocol.Ref;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the Java heap that a decoded value keeps alive. */
+@OutOfLine
 final class Weights {
   static final int BOX_BYTES = 24;
 

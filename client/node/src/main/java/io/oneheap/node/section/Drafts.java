@@ -2,6 +2,7 @@ package io.oneheap.node.section;
 
 import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
+import io.oneheap.protocol.OutOfLine;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * One strand's unpublished edits, in the order that it first wrote each object. A plain strand adds
  * its first few with no mutex, and other threads may {@link #get} them meanwhile.
  */
+@OutOfLine
 public final class Drafts {
   /** Up to this many are searched one by one. */
   private static final int FEW = 16;

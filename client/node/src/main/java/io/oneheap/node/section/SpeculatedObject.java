@@ -6,6 +6,7 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Changes;
+import io.oneheap.protocol.OutOfLine;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Values;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * One object as a {@link Speculation} uses it. The section relies either on the <i>whole</i> of one
  * version, or only on the slots that it has touched, in a copy that may be out of date.
  */
+@OutOfLine
 public final class SpeculatedObject {
   private static final class Slot {
     final int number;

@@ -9,6 +9,7 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.object.SpeculationRecord;
 import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.OutOfLine;
 import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Shipment.HeldLock;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Meanwhile the strand counts as failed, and as owing a batch. So whatever does not come through
  * here can neither read a copy nor use the engine.
  */
+@OutOfLine
 public final class Speculation {
   /** Old copies can make a loop endless, so the reads and writes have a limit. */
   private static final int MAX_STEPS = 1024;

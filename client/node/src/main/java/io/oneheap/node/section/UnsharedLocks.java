@@ -1,6 +1,7 @@
 package io.oneheap.node.section;
 
 import io.oneheap.node.object.ThreadIds;
+import io.oneheap.protocol.OutOfLine;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -194,6 +195,7 @@ public final class UnsharedLocks {
   }
 
   /** Counts up to two. */
+  @OutOfLine
   private int countOthers() {
     if (ThreadIds.current() == ownerId) {
       dropLeft();

@@ -2,6 +2,7 @@ package io.oneheap.runtime.arrays;
 
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
+import io.oneheap.protocol.OutOfLine;
 import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.types.Kinds;
@@ -28,6 +29,7 @@ public final class IndexedArrays {
   }
 
   /** Returns false for anything but an array, and for one that is still being shared. */
+  @OutOfLine
   private static boolean measure(Handle array) {
     Object instance =
         array.instance() instanceof Identities.Anchor anchor ? anchor.instance() : null;

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.shipping;
 
+import io.oneheap.protocol.OutOfLine;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.Packages;
 import java.lang.reflect.Modifier;
@@ -15,6 +16,7 @@ import org.objectweb.asm.Type;
  * That might need the executor's own lock, and its effects belong on the node whose program uses
  * the class. Not for programs.
  */
+@OutOfLine
 public final class Initialisers {
   /** Whether any woven class of that internal name has one. Reflection cannot tell. */
   private static final Map<String, Boolean> DECLARED = new ConcurrentHashMap<>();
