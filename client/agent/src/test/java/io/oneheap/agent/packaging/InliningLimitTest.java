@@ -1,6 +1,12 @@
 package io.oneheap.agent.packaging;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ICONST_1;
+import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.NOP;
+import static org.objectweb.asm.Opcodes.V1_5;
 
 import io.oneheap.protocol.OutOfLine;
 import java.io.InputStream;
@@ -9,6 +15,8 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.commons.CodeSizeEvaluator;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -51,15 +59,37 @@ class InliningLimitTest {
 
     assertThat(sizes(padded).get("applyAsInt")).isGreaterThan(325);
     assertThat(sizes(padded).get("small")).isEqualTo(sizes(plain).get("small"));
-    Class<?> loaded =
-        new ClassLoader(null) {
-          @Override
-          protected Class<?> findClass(String wanted) {
-            return defineClass(wanted, padded, 0, padded.length);
-          }
-        }.loadClass(name);
+    Class<?> loaded = load(name, padded);
     IntUnaryOperator sample = (IntUnaryOperator) loaded.getConstructor().newInstance();
     assertThat(sample.applyAsInt(5)).isEqualTo(new Sample().applyAsInt(5));
+  }
+
+  /** ASM's own classes are for Java 5, which has no stack map frames. */
+  @Test
+  void aBundledLibraryNeedsNoMarkAndMayBeOld() throws Exception {
+    ClassWriter writer = new ClassWriter(0);
+    writer.visit(V1_5, ACC_PUBLIC, "io/oneheap/shaded/Old", null, "java/lang/Object", null);
+    MethodVisitor method = writer.visitMethod(ACC_PUBLIC | ACC_STATIC, "one", "()I", null, null);
+    for (int i = 0; i < 100; i++) {
+      method.visitInsn(NOP);
+    }
+    method.visitInsn(ICONST_1);
+    method.visitInsn(IRETURN);
+    method.visitMaxs(1, 0);
+
+    byte[] padded = new InliningLimit().pad(writer.toByteArray());
+
+    assertThat(sizes(padded).get("one")).isGreaterThan(325);
+    assertThat(load("io.oneheap.shaded.Old", padded).getMethod("one").invoke(null)).isEqualTo(1);
+  }
+
+  private static Class<?> load(String name, byte[] classFile) throws ClassNotFoundException {
+    return new ClassLoader(null) {
+      @Override
+      protected Class<?> findClass(String wanted) {
+        return defineClass(wanted, classFile, 0, classFile.length);
+      }
+    }.loadClass(name);
   }
 
   private static Map<String, Integer> sizes(byte[] classFile) {
