@@ -3,7 +3,6 @@ package io.oneheap.node.section;
 import io.oneheap.node.object.Dependencies;
 import io.oneheap.node.object.Horizon;
 import io.oneheap.node.object.KeptVersion;
-import io.oneheap.protocol.OutOfLine;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * The objects that one thread has read in a section or task, and what it saw of each at first. Only
  * that thread adds to the list, and it takes no lock for most reads. Any thread may look.
  */
-@OutOfLine
 public final class ReadList {
   /** Any further object counts as read when the list filled up. */
   public static final int MAX_OBJECTS = 1 << 17;

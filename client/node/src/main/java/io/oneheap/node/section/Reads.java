@@ -8,7 +8,6 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.KeptVersion;
 import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Ids;
-import io.oneheap.protocol.OutOfLine;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * Notes a strand's reads, for its own section and for the sections whose task it runs. Only the
  * strand's own thread adds to it. Times are those of the {@link ChangeClock}.
  */
-@OutOfLine
 public final class Reads {
   private static final TaskReads.Task[] NO_TASKS = {};
 
