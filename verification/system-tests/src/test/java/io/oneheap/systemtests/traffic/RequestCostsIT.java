@@ -6,8 +6,10 @@ import com.larkspur.BookingService;
 import com.larkspur.Page;
 import com.larkspur.Seat;
 import com.larkspur.Session;
+import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,8 +23,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RequestCostsIT {
   private static final int REQUESTS = 60;
 
-  /** So many requests make a session's copies long-lived, and decode them. */
-  private static final int WARM_UP_ROUNDS = 8;
+  /** Six uses make a session's copies long-lived, and decode them. Until then, each costs more. */
+  private static final int WARM_UP_ROUNDS = 12;
+
+  /** A node takes reads that are only a few ticks apart for one use. */
+  private static final Duration BETWEEN_USES = Duration.ofMillis(150);
 
   @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofStripes(1);
 
@@ -101,6 +106,7 @@ class RequestCostsIT {
 
   private static void useOften(BookingService service, int first) {
     for (int round = 0; round < WARM_UP_ROUNDS; round++) {
+      Await.sleep(BETWEEN_USES);
       for (int id = first; id < first + REQUESTS; id++) {
         Kind.READ.request(service, id);
       }
