@@ -207,7 +207,8 @@
  * </table>
  *
  * <p>A trap sticks, whatever the section catches. After three in a row that did not overlap, the
- * caller skips a growing number of offers for that section, up to 1,024.
+ * caller skips a growing number of offers for that section, up to 1,024. While over a quarter of a
+ * node's sections on a lock stay in place that way, so do those that it runs inside another lock.
  *
  * <p>{@code currentTimeMillis}, {@code java.time}'s {@code now} and a system {@code Clock} read the
  * holder's clock, as the holder's own threads do.

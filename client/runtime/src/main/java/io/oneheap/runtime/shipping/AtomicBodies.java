@@ -60,7 +60,9 @@ public final class AtomicBodies<T extends @Nullable Object> implements Blocks.El
     }
     Node node = Shared.node();
     Object owner = node.hotLocks().isSought(lock) ? ownerOf(lock) : null;
-    if (owner != null && !node.strand().holds(lock)) {
+    if (owner != null
+        && !node.strand().holds(lock)
+        && !Offers.staysForOthers(lock, SITES.get(body.getClass()))) {
       HotLockAdvice.giveForBody(node, owner, body.getClass());
     }
     return null;

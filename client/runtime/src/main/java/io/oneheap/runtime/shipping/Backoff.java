@@ -24,6 +24,11 @@ final class Backoff {
     return left > 0;
   }
 
+  /** Tells whether attempts have lately failed so often that some are skipped. */
+  boolean keepsFailing() {
+    return penalty / 4 > 0;
+  }
+
   /** Returns what {@link #failed} needs of an attempt that begins now. */
   int round() {
     return round;
