@@ -7,7 +7,6 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.NodeThread;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
-import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Shared;
@@ -160,9 +159,6 @@ final class SharedExecutor implements ScheduledExecutorService, Counterparts.Nam
     long delayNanos = strand.shippedBody() == null ? Long.MAX_VALUE : dueNanos - HeapClock.nanos();
     if (delayNanos < Filing.SOON_NANOS) {
       Counterparts.leaveToCaller(this, job.handle(), dueNanos, delayNanos);
-    } else if (strand.shippedBody() != null) {
-      // This costs no round trip while the job is new. The section that cancels or runs it would.
-      node.request(job.handle(), Mode.WRITE);
     }
     return job;
   }
