@@ -7,6 +7,7 @@ By medians, a lock that must move is 1.85 times as fast with 25 threads a node, 
 `holds` passed 10,000 a second in every run. The closed loop of `booking` has lost nothing.
 
 **At a fixed rate, the p99 of `booking` and of `shop` got worse, and the servers use up to a quarter more CPU for a request.** Most targets are still missed.
+[Later runs](../decisions/cost-of-known-grants.md) found the cause of `booking`'s CPU, and did not see its p99 worsen.
 
 ## Method
 
