@@ -70,6 +70,16 @@ A driver checked in 200 nodes with 3,750 read and 2,050 write grants each, throu
 So the check-ins take half the time, and a little more than was saved is spent later, at about 1% of the thread. The sizing alone is within the noise.
 `CrowdFailover` on four cores showed no gain: its last node waited 1.0 s before and 1.5 s after, in one run each. There the nodes, the compilers and a mirror's unfinished warm-up filled the cores, and the index fell to 17 samples of 126.
 
+Three more rounds on those cores, in turn, did show a gain in the new active's work. The clock cannot tell the code before from the code after.
+
+| 40 nodes, on a busy machine | Its main thread's processor time in the 2 s after the kill, ms | In 4.5 s | The last node had its own locks after, ms |
+|---|---|---|---|
+| 7fb22c338 | 1,095, 930, 955 | 1,800, 1,742, 2,264 | 943, 947, 1,436 |
+| badd0a54a, with every claim indexed at once | 936, 1,001, 955 | 1,706, 2,218, 2,211 | 1,085, 1,329, 1,263 |
+| badd0a54a | 812, 892, 823 | 1,684, 1,661, 2,026 | 1,006, 1,086, 1,025 |
+
+So the later index saves about 120 ms by itself, and stays. While a node is missing nothing is indexed, and each writer of a key looks into every node's table. That cost was not measured.
+
 A mirror's warm-up claimed no read grant, so its compiled code knew only the rarer kind of claim. Its check-ins now have idle claims too. After that warm-up, the driver's first failover took 216 and 229 ms, against 241 and 254.
 
 What is left is about 125 ns a claim: 37% for the index of write grants, 16% for the node's table, and 15% for decoding. The floor is about 20 ns, for decoding and one store in the processor's cache.

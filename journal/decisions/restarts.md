@@ -42,6 +42,7 @@ The floor for one thread is the first line, 0.5 µs. Even that would leave 30 GB
 | A bound in bytes, with 384 more for each record | Chosen: 12 GiB, which took 47 s above. A snapshot begins by two thirds of that, and speeds up if it would not end within the rest |
 
 No snapshot begins during a replay, since that changes objects faster than a snapshot writes their old versions. This was reasoned, not measured.
+That rule first had no end. A mirror that is barely faster than the load would then never cut its log, and fill its disk. So a snapshot now begins once the replay passes the usual log plus what is kept for an absent mirror: three times a large snapshot.
 
 **What it costs** follows from those figures, and was not measured under load. A request of `day` counts 450 bytes, so a snapshot begins every 17 million requests.
 

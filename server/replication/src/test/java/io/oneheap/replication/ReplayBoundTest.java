@@ -50,4 +50,27 @@ class ReplayBoundTest {
       assertThat(rig.replica.status().snapshot()).isGreaterThan(last);
     }
   }
+
+  /** A mirror that is barely faster than the load replays for ever, and its log must be cut. */
+  @Test
+  void aReplayThatGoesOnAndOnTakesSnapshotsAllTheSame() throws IOException {
+    ReplicaFixture.createHeap(path);
+    long last;
+    try (ReplicaFixture rig = ReplicaFixture.alone(path, ReplicaFixture.SMALL).settle()) {
+      for (int i = 0; i < 2000; i++) {
+        rig.replica.append(new Input(new byte[100]));
+      }
+      last = rig.settle().replica.append(new Input(new byte[1]));
+      rig.settle();
+    }
+
+    ReplicaSettings often = ReplicaFixture.SMALL.withSnapshotAfterBytes(1000);
+    try (ReplicaFixture rig = ReplicaFixture.alone(path, often)) {
+      while (rig.replica.status().snapshot() == 0) {
+        rig.pass();
+      }
+
+      assertThat(rig.replica.status().snapshot()).isLessThan(last / 2);
+    }
+  }
 }

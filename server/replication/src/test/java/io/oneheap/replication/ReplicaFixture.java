@@ -89,14 +89,19 @@ final class ReplicaFixture implements Disk, StateMachine, AutoCloseable {
   /** Runs passes, a millisecond apart, until the disk has had nothing to do for a few. */
   ReplicaFixture settle() {
     for (int idle = 0; idle < 20; idle = tasks.isEmpty() ? idle + 1 : 0) {
-      for (int waiting = tasks.size(); waiting > 0; waiting--) {
-        tasks.remove().run();
-      }
-      nowNanos += 1_000_000;
-      replica.tick();
-      replica.flush();
+      pass();
     }
     return this;
+  }
+
+  /** Has the disk finish its tasks, and runs one pass a millisecond later. */
+  void pass() {
+    for (int waiting = tasks.size(); waiting > 0; waiting--) {
+      tasks.remove().run();
+    }
+    nowNanos += 1_000_000;
+    replica.tick();
+    replica.flush();
   }
 
   /** Runs one pass after some time, in which the disk finishes nothing. */

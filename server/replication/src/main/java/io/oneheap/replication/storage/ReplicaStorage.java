@@ -339,11 +339,14 @@ public final class ReplicaStorage {
   }
 
   // One that began during a replay would slow it, and have to keep most objects' old versions.
+  // But a replay that is barely faster than the load may never end, and its log must be cut.
   private boolean isCheckpointDue() {
     long logBytes = applier.applied().position() - snapshots.position();
-    return applier.hasCaughtUp()
-        && (logBytes > checkpointSlack * checkpointBytes()
-            || replayCost.callsForSnapshot(checkpointSlack));
+    if (!applier.hasCaughtUp()) {
+      return logBytes > checkpointBytes() + lagBytes();
+    }
+    return logBytes > checkpointSlack * checkpointBytes()
+        || replayCost.callsForSnapshot(checkpointSlack);
   }
 
   private Checkpoint beginCheckpoint(Runnable committed) {
