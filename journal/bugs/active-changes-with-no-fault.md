@@ -51,6 +51,7 @@
 - **Fix:** complaints and late answers do not count while over 4 MB a second pass beyond 4 KB for each batch, nor do complaints for 3 s more. The rule is the server's, since a full link also stalls the nodes that ask for little.
 - **Cost:** while the bulk lasts, an active with a bad link or a starved processor stays, unless it falls silent. So does one whose ordinary traffic is that bulky. A slow disk counts as before. Links of under 4 MB a second gain nothing.
 - **Tests:** `LossyLinkScenariosTest.nothingMovesWhileTheLinkIsOnlyFullOfAnswers` and `anActiveThatLosesPacketsHandsOverSoonAfterBulkReads`.
+  `bulkReadsDoNotShieldAnActiveThatIsSickItself` has a frozen one, or one with a slow or stuck disk, replaced within 5 s. In the same story, one whose link was 40 ms slower stayed.
 - **Wrong guess:** any full link would show it. A first story went straight to full speed, and the old rule excused that.
 
 | Remedy that was not built | Why not |

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Packets are lost on their way to nodes, by a fault or a full link. Times are simulated. */
@@ -76,6 +77,32 @@ class LossyLinkScenariosTest extends Story {
     lose(List.of(first), nodes);
 
     assertThat(workUntil(() -> !first.status().isActive(), 10 * SECOND)).isTrue();
+  }
+
+  enum Sickness {
+    FROZEN,
+    STUCK_DISK,
+    SLOW_DISK
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void bulkReadsDoNotShieldAnActiveThatIsSickItself(Sickness sickness) {
+    List<SimulatedThread> readers =
+        IntStream.range(0, 32).mapToObj(i -> join("reader" + i).thread()).toList();
+    sim.servers.forEach(server -> sim.network.limitRate(server.host(), 64 << 20, SECOND));
+    readFor(5 * SECOND, readers, 2);
+
+    switch (sickness) {
+      case FROZEN -> first.pause();
+      case STUCK_DISK -> first.disk.setStuck(true);
+      case SLOW_DISK -> first.disk.setLatency(40 * MILLISECOND, 50 * MILLISECOND);
+    }
+    readFor(5 * SECOND, readers, readers.size());
+
+    assertThat(sim.servers).anyMatch(server -> server != first && server.status().isActive());
+    first.disk.setStuck(false);
+    first.resume();
   }
 
   /** Readers first take turns, which the link carries promptly, and then all read at once. */

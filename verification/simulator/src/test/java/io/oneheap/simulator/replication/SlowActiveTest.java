@@ -60,6 +60,15 @@ class SlowActiveTest extends Story {
 
   @ParameterizedTest
   @EnumSource
+  void norDoesASlowHeir(Fault fault) {
+    a.replica().nameHeir(stripe.servers.indexOf(b));
+    inflict(fault, b);
+
+    assertServiceIsUndisturbedFor(30 * SECOND);
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void noRoleMovesWhenAllThreeAreSlow(Fault fault) {
     stripe.servers.forEach(server -> inflict(fault, server));
 
