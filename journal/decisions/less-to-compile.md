@@ -3,7 +3,7 @@
 ## The problem
 
 A `booking` request cost a node 62 to 84 µs, for a budget of 40, and the p99 at 100,000 a second was over 30 ms. The nodes also [seemed to compile more](../measurements/early-hand-offs-and-known-grants.md) than before.
-**The optimising compiler now works about a sixth less. A warm request costs the same, and the pauses are as long, so the node's targets stay missed.**
+**The optimising compiler now works about a sixth less. A warm request costs the same, and the node's targets stay missed.**
 
 Its one thread shares the cores with 64 callers, and so gets little time: with a tenth of a node's processor, it was busy for half of the time or more.
 On one core for each node, `day` was still compiling for 66% of a phase that followed 40 s of warm-up.
@@ -41,8 +41,24 @@ The compiler's log showed what it inlined. `SlotSource.get` called `bits`, whose
 | Those paths; also the weaver, ASM and Netty (906663a30) | 20.5; 18.8 | 96.5; 96.6 |
 | Before; both, on two nodes | 22.1; 18.1 and 18.0 | 84.4; 86.3 and 85.9 |
 
-The last two rows also have the losing change below. Six marks were dropped after these runs: two that a first read would pay for, and four in `Slots`.
+The last two rows also have the losing change below. Two marks that a first read would pay for were dropped after these runs, and four in `Slots` after those at full size.
 Weaving Spring's web classes on two cores took 6.9, 6.4 and 6.8 s without the second change, and 5.7, 6.4 and 6.2 with it. One run of `CallTimings` on each side differed by up to a fifth, in both directions.
+
+## At full size
+
+32ca0dc62 and 94a6a72e7 took turns, in that order, on 32 quiet EPYC cores. The command was `./oneheap bench booking --threads 64 --rate 100000,0 --seconds 7 --warm-up 25 --server-cpus 0-7 --node-cpus 8-19`,
+with G1's log on. Every audit passed. The host withheld 3.9 s in the first run, and under 0.4 s in the others. The nodes were still compiling, so these are not warm figures.
+
+| | Before | After |
+|---|---|---|
+| A node's optimising compiler, s in all | 25.5 / 21.1 / 21.2 | 18.4 / 18.8 / 16.8 |
+| At 100,000 a second: p99, ms | 89 / 36 / 33 | 22 / **98** / 17 |
+| There: node CPU, µs | 112 / 108 / 105 | 105 / 108 / 102 |
+| Closed loop, thousands a second | 136 / 163 / 155 | 168 / 162 / 181 |
+| There: node CPU, µs | 81 / 67 / 68 | 63 / 66 / 59 |
+| There: median pause, ms | 34 / 26 / 28 | 21 / 27 / 20 |
+
+Only the compiler's time and the closed loop's CPU have ranges that do not overlap. The servers' code was the same, yet their CPU for a request also varied, from 22 to 32 µs. So some of the gain may be the machine's.
 
 ## The pauses
 
