@@ -99,3 +99,5 @@ An object that replaces an older one still moves, since a login may merge two ca
 
 - **Tests:** `LostLoginsIT.aPasswordTakesOverNoSecondFactorThatWasPassedAfterTheLogin` and `norOneThatTheLoginItselfHasMarked`. Both failed before.
 - **The price:** a later change of id whose answer is lost loses the cart again. `aLaterChangeOfIdWhoseAnswerIsLostLeavesTheCart` is expected to fail. It and the first of those tests make the same calls, and need opposite answers.
+
+A further, model-run reading of this entry agrees with both remainders. With no user, or with only a password for a session that has gained more, the visitor has nothing to show that the stranger lacks.

@@ -17,6 +17,7 @@ A first reading called this unsafe, because a `finally` outside the body would t
 | That of the thread's latest acquire, and any release by a thread that has acquired none | Chosen. A wrong guess leaves one permit taken, which one JVM would have leaked too |
 
 A release inside a failed body stays. Putting it off to the body's end would hang a body that releases and acquires again, and taking it back would leak the permit of each body that releases in a `finally` of its own.
+A second, model-run reading agrees: another thread may have that permit before the body throws. `PermitsIT.norDoesItReleaseAPermit` is expected to fail.
 
 As first committed, a permit that the body's worker had already released went back a second time. That freed another thread's, whose own `release` then threw.
 So the body gives back that many fewer as threads have meanwhile released without an acquire of their own. If those were other permits, one stays taken, as in one JVM.

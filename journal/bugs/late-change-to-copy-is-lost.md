@@ -173,3 +173,5 @@ A call that outlasted the request, changed a part and then threw skipped the sec
   The same holds for a call that the last save meets halfway, if the task's own save is then refused.
   Saving each further write of such a task by itself would pass that test. It was not built: it is [the barrier](#a-barrier-was-built-and-undone) again, and another request's change between the writes would still part them.
 - The JVM allows no handler around a constructor's call of `super`. So a library's constructor that is called that way, changes a copy and throws, still skips the hook.
+
+A second, model-run reading agrees with the first point: nothing marks where a task's change ends, so only refusing all tasks' writes, or waiting for every task, would end it. The second point has no such proof, and no test.

@@ -21,3 +21,5 @@ After an `OutcomeUnknownException` the caller's own node prints, when the answer
 - **Left, and not to be fixed:** printing and confirming cannot be one step. So the lines of a dead caller's last 0.25 s can appear on both nodes, as can those of one that stays away for over 10 s after its lease. The holder's warning says so.
   The lines are lost if the holder is gone too before it has printed them, or cannot reach the stripe for the 30 s that it keeps the answers. Below level 3 the holder keeps none.
 - **Tests:** `LostLogLineIT`, `CallsTest.aCallIsOrphanedIfItTookEffectAndItsCallerExpiredWithoutConfirmingIt`, `StripeCallScenariosTest.theNodePrintsForACallerThatHasGivenUp`.
+
+A second, model-run reading agrees that a death between printing and confirming must double a line or lose it. The loss when the holder is gone too has no such proof: the stripe could keep the lines for a third node, at a cost.

@@ -105,3 +105,5 @@ So a cache whose order each JVM chooses still throws if its sources are that lar
 
 **Left:** nodes still differ in silence if the fill may be secret, if they run different releases, if the first fill could not be saved, or if it came before sharing and was made from a set or a map, whose order may then change.
 So do two fills that race and do not wait, once, and a node that ends before it has saved such a digest leaves none. `ChangedSourcesIT` has the tests, and `suchAValueIsTheSameOnAllNodes_orIsRefused` is expected to fail.
+
+A second, model-run reading agrees for a fill that may be secret: any trace that another node can compare, a reader of the servers' files can test guesses against, unless the nodes are given a key. The fills that do not wait are a choice of speed.

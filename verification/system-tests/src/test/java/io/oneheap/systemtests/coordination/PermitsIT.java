@@ -233,6 +233,20 @@ class PermitsIT {
     assertThat(maker).isEqualTo(2);
   }
 
+  @Test
+  @ExpectedToFail(value = "failed-body-keeps-root-or-permit", withExceptions = AssertionError.class)
+  void norDoesItReleaseAPermit() {
+    int available =
+        first.call(
+            heap -> {
+              Semaphore permits = heap.permits("released inside", 1);
+              permits.acquire();
+              failAfter(heap, permits::release);
+              return permits.availablePermits();
+            });
+    assertThat(available).isZero();
+  }
+
   private static void failAfter(Heap heap, Runnable call) {
     Runnable body =
         () -> {

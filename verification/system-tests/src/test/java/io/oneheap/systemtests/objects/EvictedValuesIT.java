@@ -181,6 +181,34 @@ class EvictedValuesIT extends TwoNodes {
             });
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "weak-text-is-cleared-early: a node does not know what an evicted object has",
+      withExceptions = AssertionError.class)
+  void aWeakReferenceLastsWhileAnEvictedObjectHasItsValue() {
+    share(Box::new)
+        .on(
+            CLUSTER.node("-Doneheap.cache.size=1m"),
+            box -> {
+              List<Box> holders =
+                  Stream.of("order-".concat("19"), 19_000L, new BigDecimal("3.33"), Instant.now())
+                      .map(Box::new)
+                      .toList();
+              Box filler = new Box();
+              box.set(List.of(holders, filler));
+              List<WeakReference<Object>> toKept =
+                  holders.stream().map(holder -> new WeakReference<>(holder.value)).toList();
+              boolean isAnyCleared =
+                  Await.within(
+                      Duration.ofSeconds(60),
+                      () -> {
+                        filler.set(Stream.generate(() -> new byte[20_000]).limit(100).toList());
+                        return toKept.stream().anyMatch(EvictedValuesIT::isCleared);
+                      });
+              assertThat(isAnyCleared).as("cleared, though %s have them", holders).isFalse();
+            });
+  }
+
   private static WeakReference<Object> referToACopy(Box box, Object value) {
     Box holder = new Box(value);
     box.set(holder);
