@@ -9,3 +9,5 @@
 - **Test:** two in `StripeGarbageScenariosTest`, one for each half. `DelegationIT` is unchanged.
 - **Cost:** 4 bytes in each handle.
 - **Wrong guesses:** a call that went stale behind a slow disk, and a race with the holder's own calls.
+- **Left:** a node counts a report as new only if it has finished tidying after the last. If that never happens, it keeps the garbage that it saved itself.
+  One seed in 400 showed this, with every frame forced 10 ms apart, so that each answer and the next request came together. A real stripe rests between cycles, and it was not seen there.
