@@ -8,6 +8,7 @@ import com.larkspur.Session;
 import io.oneheap.Heap;
 import io.oneheap.cluster.NodeSpec;
 import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.Tap;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.lang.reflect.Proxy;

@@ -1,4 +1,6 @@
-package io.oneheap.systemtests.traffic;
+package io.oneheap.systemtests.harness;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.message.ToStripe;
@@ -16,10 +18,15 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
-/** Stands between a node and the servers, and notes each message that awaits an answer. */
-final class Tap implements AutoCloseable {
+/**
+ * Stands between a node and the servers. It notes each message that awaits an answer, and can hold
+ * back what the node sends.
+ */
+public final class Tap implements AutoCloseable {
   private static final Set<String> QUESTIONS = Set.of("acquire", "fetch", "scan", "batch", "call");
 
   private final Queue<String> questions = new ConcurrentLinkedQueue<>();
@@ -36,12 +43,16 @@ final class Tap implements AutoCloseable {
                 return null;
               });
 
+  private final CompletableFuture<Void> released = new CompletableFuture<>();
+  private volatile @Nullable String trigger;
+  private volatile boolean hasSeenTrigger;
+
   private interface Work {
     void run() throws IOException;
   }
 
   /** Returns the addresses that a node must use instead. */
-  String open(String servers) throws IOException {
+  public String open(String servers) throws IOException {
     StringJoiner addresses = new StringJoiner(",");
     for (Address server : Address.parseAll(servers)) {
       ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
@@ -53,7 +64,7 @@ final class Tap implements AutoCloseable {
   }
 
   /** Returns the questions since the last call. */
-  List<String> takeQuestions() {
+  public List<String> takeQuestions() {
     List<String> taken = new ArrayList<>();
     for (String question; (question = questions.poll()) != null; ) {
       taken.add(question);
@@ -61,8 +72,23 @@ final class Tap implements AutoCloseable {
     return taken;
   }
 
+  /** Holds back the first frame with this text, and all later ones, until {@link #release}. */
+  public void holdFrom(String text) {
+    trigger = text;
+  }
+
+  public boolean isHolding() {
+    return hasSeenTrigger && !released.isDone();
+  }
+
+  /** Lets everything pass from now on. */
+  public void release() {
+    released.complete(null);
+  }
+
   @Override
   public void close() throws IOException {
+    release();
     for (ServerSocket listener : listeners) {
       listener.close();
     }
@@ -71,15 +97,14 @@ final class Tap implements AutoCloseable {
   private void accept(ServerSocket listener, Address address) throws IOException {
     while (true) {
       Socket node = listener.accept();
-      Socket server = new Socket(address.host(), address.port());
-      spawn(() -> server.getInputStream().transferTo(node.getOutputStream()));
-      spawn(() -> relay(node, server));
+      spawn(() -> relay(node, address));
     }
   }
 
-  private void relay(Socket node, Socket server) throws IOException {
+  private void relay(Socket node, Address address) throws IOException {
     try (node;
-        server) {
+        Socket server = new Socket(address.host(), address.port())) {
+      spawn(() -> relayAnswers(server, node));
       DataInputStream in = new DataInputStream(node.getInputStream());
       DataOutputStream out = new DataOutputStream(server.getOutputStream());
       server.setTcpNoDelay(true);
@@ -88,9 +113,24 @@ final class Tap implements AutoCloseable {
         for (Input messages = new Input(frame); greeted && messages.hasRemaining(); ) {
           ToStripeCodec.read(messages, recorder);
         }
+        awaitPassage(frame);
         out.writeInt(frame.length);
         out.write(frame);
       }
+    }
+  }
+
+  private void awaitPassage(byte[] frame) {
+    String text = trigger;
+    if (hasSeenTrigger || (text != null && new String(frame, ISO_8859_1).contains(text))) {
+      hasSeenTrigger = true;
+      released.join();
+    }
+  }
+
+  private static void relayAnswers(Socket server, Socket node) throws IOException {
+    try (node) {
+      server.getInputStream().transferTo(node.getOutputStream());
     }
   }
 
@@ -102,7 +142,7 @@ final class Tap implements AutoCloseable {
               try {
                 work.run();
               } catch (IOException closed) {
-                // The test has ended, or else the node's next call fails it.
+                // One end has gone, and the other is told by the close.
               }
             });
     thread.setDaemon(true);
