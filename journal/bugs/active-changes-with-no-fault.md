@@ -1,4 +1,4 @@
-# A healthy active gave up its role
+# A healthy active gave up its role (open on starved hosts)
 
 **Found** by a model, in the run at [the customer's size](../measurements/customers-size.md), whose hosts withheld processor time. Each change stalled callers for up to 2 s.
 
@@ -65,3 +65,8 @@
 - **Fix:** a busy active hands back only while another stripe's active is on its machine, which it knows from its links. Otherwise it waits for 5 s of light load.
 - **Cost:** a heap whose load is never light keeps its actives where failovers have put them, one to a machine.
 - **Tests:** `LayoutTest.aBusyActiveThatHasItsMachineToItselfHandsBackOnlyOnceTheLoadIsLight` and `aBusyActiveThatSharesItsMachineWithAnotherHandsBack`.
+
+## Starved hosts (open)
+
+- **Showed:** in [30 minutes on overloaded hosts](../measurements/half-an-hour-at-the-peak.md), eight stripes changed their actives 31 times. Each active was starved or had a slow disk, but many successors fared no better.
+- **Cause, inferred:** a host withholds more from a busy machine than from an idle one, so a mirror looks well until it has the load. There is no test.

@@ -26,3 +26,5 @@ their last eighth lasts about 8 minutes, against 10 here, while a cycle has seve
 **Tests.** `ChurnIT` and `CollectorPaceTest` cover the pace on small stores.
 
 **Since then** a run of 200 nodes showed the growth again, and [the pace was changed](../decisions/garbage-at-scale.md). Small stores now turn well below seven-eighths. That is not yet shown at the largest size.
+
+At 200 nodes, eight stores of 4.7 GiB have since [stayed level for half an hour](../measurements/half-an-hour-at-the-peak.md). One stripe of 30 GB has not been tried.
