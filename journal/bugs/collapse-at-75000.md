@@ -1,6 +1,6 @@
 # One run in three fell behind at 75,000 requests a second (not reproduced)
 
-**Found** by a model, in [the benchmarks](../../docs/reference/benchmarks.md#figures). That run's nodes paused for 67 to 81 ms at each collection, against 11 to 15 in the others.
+**Found** by a model, in [the benchmarks](../measurements/earlier-benchmarks.md#booking-for-60-s). That run's nodes paused for 67 to 81 ms at each collection, against 11 to 15 in the others.
 
 | Tried | Result |
 |---|---|

@@ -9,10 +9,105 @@ a table. Each cell shows every run. OneHeap forces every change to disk, and no 
 [earlier-benchmarks.jsonl](earlier-benchmarks.jsonl) has every phase of "booking at a steady load" and "Closed loops at older commits".
 `benchmarks/bench/compare` at commit `866365bb` lists its columns and each run's command.
 
+## 91740197 on one machine
+
+On AMD EPYCs. A table's runs took turns for three rounds, with fresh seeds. Every audit passed, and no request threw.
+Their lines in [earlier-benchmarks.jsonl](earlier-benchmarks.jsonl) name a table and a commit, and have the columns of today's `compare`.
+
+### booking for 60 s
+
+The table `load`: an open loop of 60 s at each rate, with 64 threads a node. OneHeap warmed up for 48 s, and Hazelcast for 25.
+
+| Run | Offered | Requests a second | p50, ms | p99, ms | p99.9, ms | Longest, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `booking --peer hazelcast-processors-cached` | 100,000 | 99,993 / 99,994 / 99,994 | 2.1 / 1.2 / 1.1 | 21.4 / 6.3 / 5.7 | 95 / 90 / 57 | 206 / 143 / 117 |
+|  | 125,000 | 124,993 / 124,993 / 124,994 | 1.9 / 1.4 / 1.2 | 57.1 / 40.5 / 8.8 | 124 / 122 / 76 | 162 / 198 / 137 |
+| `booking` | 75,000 | 73,127 / 74,995 / 74,996 | 516.1 / 2.2 / 2.0 | 2,900.0 / 7.5 / 5.5 | 60,031 / 20 / 12 | 60,031 / 56 / 50 |
+|  | 100,000 | 60,829 / 99,995 / 99,993 | 22,675.5 / 2.8 / 2.8 | 60,031.0 / 12.4 / 11.5 | 60,031 / 21 / 23 | 60,031 / 82 / 68 |
+
+| Run | Offered | Acquisitions a second | Hand-offs a second | Bytes | Server CPU, µs | Node CPU, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| `booking --peer hazelcast-processors-cached` | 100,000 | 109,981 / 109,987 / 109,999 | 0 | 1,404 / 1,417 / 1,425 | 53 / 59 / 59 | 95 / 98 / 94 |
+|  | 125,000 | 137,493 / 137,473 / 137,519 | 0 | 1,381 / 1,386 / 1,393 | 47 / 48 / 48 | 80 / 80 / 77 |
+| `booking` | 75,000 | 80,450 / 82,514 / 82,487 | 14,998 / 15,300 / 15,308 | 1,279 / 1,293 / 1,280 | 42 / 36 / 34 | 110 / 117 / 106 |
+|  | 100,000 | 66,910 / 109,998 / 109,984 | 12,353 / 20,230 / 20,170 | 1,282 / 1,281 / 1,276 | 47 / 27 / 27 | 113 / 99 / 101 |
+
+![Each run's p99 against offered load](latency-against-load-91740197.svg)
+
+- **By the median p99, OneHeap holds 75,000 requests a second within 10 ms, and Hazelcast 100,000.** The target, twice Hazelcast's rate, is missed.
+- At 100,000 a second, OneHeap's median p99 is 12.4 ms against 6.3, and its p99.9 is 23 ms against 90.
+- **OneHeap's first run fell behind at both rates**, and left 29,126 and 2,239,517 requests unserved. Each counts as 60 s. The cause is unknown.
+  Its nodes' median pause was 67 to 81 ms, against 11 to 15 in its other runs, and it spent 90 s longer outside its phases.
+- The machine's processors waited 146 / 2 / 1 s for their host in Hazelcast's runs, and 13 / 1 / 1 s in OneHeap's.
+
+### Against the baseline, and on four stripes
+
+The table `baseline`: a closed loop of 8 s after 30 s of warm-up, with 64 threads a node. `982d81d6` is the first whole version, before any tuning.
+
+| Run | Requests a second | p99, ms | Bytes | Server CPU, µs | Node CPU, µs | Catch-ups |
+| --- | --- | --- | --- | --- | --- | --- |
+| `booking --plain` at `982d81d6` | 48,545 / 76,771 / 80,224 | 146.4 / 78.3 / 81.9 | 1,284 / 1,294 / 1,290 | 55 / 51 / 49 | 161 / 131 / 126 | 0.000 |
+| `booking` | 118,192 / 152,672 / 142,582 | 15.6 / 11.1 / 12.0 | 1,294 / 1,285 / 1,282 | 27 / 20 / 21 | 78 / 61 / 69 | 0.000 |
+| `booking --stripes 4` | 77,970 / 84,336 / 84,280 | 32.4 / 33.0 / 27.8 | 1,441 / 1,441 / 1,445 | 93 / 87 / 87 | 116 / 105 / 114 | 0.003 / 0.007 / 0.003 |
+
+- The median rate is 1.9 times the baseline's. Each commit ran its own harness, whose part of that gain was not measured.
+- The processors waited 297 / 0 / 0 s for their host in the baseline's runs, and 15 / 0 / 1 s in the other two together.
+
+### Against the last release
+
+The tables `release` and `hot` shared a machine. **Its host was busy, so they are rough.** The processors waited 23 / 321 / 0 s
+in the runs of release `6a3c0785`, and 71 / 860 / 70 s in the others together. Here each phase is 8 s, after 30 s of warm-up, with 64 threads a node.
+
+| Run | Offered | Requests a second | p99, ms | Server CPU, µs | Node CPU, µs | Compiling |
+| --- | --- | --- | --- | --- | --- | --- |
+| `booking` at `6a3c0785` | 50,000 | 40,458 / 21,647 / 49,969 | 60,031.0 / 60,031.0 / 167.9 | 72 / 61 / 58 | 292 / 371 / 214 | 45% / 19% / 20% |
+|  | closed loop | 46,958 / 21,886 / 90,274 | 68.1 / 77.3 / 31.9 | 60 / 58 / 31 | 258 / 347 / 126 | 56% / 18% / 12% |
+| `booking` | 50,000 | 49,972 / 26,250 / 49,979 | 10.4 / 60,031.0 / 7.9 | 51 / 58 / 47 | 161 / 178 / 143 | 7% / 13% / 6% |
+|  | closed loop | 106,586 / 24,041 / 136,272 | 16.1 / 72.2 / 13.6 | 28 / 65 / 22 | 88 / 181 / 72 | 11% / 13% / 11% |
+
+The closed loop served 2.3 / 1.1 / 1.5 times the release's rate. The release's nodes were further from warm, which flatters that.
+
+### A shipped hot lock
+
+The table `hot`: closed loops of 4 s. Those of 100 threads began after 16 s of load, and those of 50 after 12 s.
+
+| Run | Threads | Requests a second | p99, ms | Bytes | Node CPU, µs |
+| --- | --- | --- | --- | --- | --- |
+| `hot` at `6a3c0785` | 50 | 47,406 / 6,850 / 85,374 | 22.5 / 626.7 / 12.9 | 319 / 322 / 320 | 105 / 728 / 46 |
+|  | 100 | 63,552 / 23,880 / 108,532 | 25.6 / 80.4 / 13.6 | 316 / 315 / 319 | 70 / 215 / 42 |
+| `hot` | 50 | 48,495 / 18,406 / 35,463 | 24.2 / 47.6 / 27.4 | 331 / 330 / 332 | 90 / 128 / 104 |
+|  | 100 | 70,412 / 28,458 / 44,475 | 29.8 / 64.0 / 49.7 | 331 / 329 / 331 | 64 / 96 / 93 |
+| `hot --logging 100` | 100 | 41,392 / 24,210 / 62,623 | 96.2 / 123.4 / 38.1 | 946 / 954 / 949 | 116 / 182 / 83 |
+| `hot --in-place 1` | 100 | 41,588 / 38,720 / 50,162 | 43.5 / 51.7 / 31.9 | 333 / 334 / 333 | 114 / 127 / 68 |
+| `hot --peer hazelcast-processors` | 50 | 59,372 / 102,872 / 121,181 | 11.2 / 13.6 / 21.0 | 557 / 525 / 505 | 92 / 55 / 55 |
+|  | 100 | 102,156 / 109,591 / 62,679 | 32.4 / 25.6 / 33.3 | 504 / 516 / 565 | 58 / 44 / 72 |
+
+No gain over the release shows: plain `hot`'s medians are lower, and the ranges overlap. No run of either product had a p99 within 10 ms.
+
+### Targets
+
+| What | Target | Median | Verdict |
+|---|---|---|---|
+| `booking` within a p99 of 10 ms | Twice Hazelcast | 75,000 a second against 100,000, in steps of 25,000 | Missed |
+| Bytes for a `booking` request | 700 | 1,280 | Missed |
+| Four stripes on the same cores | 75% of one stripe's rate | 59% in a closed loop | Missed |
+| Their catch-ups for a request | Under 0.1 | 0.003 | Met |
+| Plain `hot` | Twice Hazelcast, within 10 ms | 44,475 against 102,156 with 100 threads, at any p99 | Missed |
+| `hot` when every section logs | Half the plain rate, from 150 nodes | 93% on 8 nodes; rounds gave 59 to 141% | See [many machines](#91740197-on-many-machines) |
+| `hot` when 1% run in place | 80% of the plain rate | 94% on 8 nodes; rounds gave 59 to 136% | Too noisy to tell |
+| `booking` on JDK 25 with virtual threads | Twice Hazelcast | | Not run |
+| `day` with 1 million sessions on 32 cores | 150,000 acquisitions a second | | Not run |
+| `roaming` | Twice the best peer with locks | | Not run; missed at an earlier commit |
+| `web` | Twice the best peer | | Not run; missed at an earlier commit |
+| `spill` | Within 5 points of the best fixed choice, and inside its cap | | Not run; missed at an earlier commit |
+| `booking` that overflows the cache | No slower than `roaming` | | Not run |
+| A cold node | Half its full rate within 10 s | | Not run |
+| Woven code on unshared objects | Within 5% | | Not run |
+
 ## While the request path was rebuilt
 
 Three alternating runs each, on a 32-core AMD EPYC virtual machine, with `--server-cpus=0-7 --node-cpus=8-19`. Every audit passed but Spring Session's, which takes no lock and lost updates.
-A star marks a run whose processors waited over 20 s for their host. All the other figures on this page are older.
+A star marks a run whose processors waited over 20 s for their host. The figures below are older, except for those of `91740197`.
 
 | `./oneheap bench` | Commit | Requests a second | p99 in ms | Node CPU, µs |
 |---|---|---|---|---|
