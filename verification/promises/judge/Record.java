@@ -55,6 +55,7 @@ import java.util.stream.Stream;
  *   ledger KEY COHERENT TOKEN ID...       total NAME VALUE       left KEY VALUE
  * The run, with -1 for every node or stripe:
  *   fault NAME START RECOVERED OVER       place KEY STRIPE       stopped TIME
+ *   settled FROM TO                       served-last FROM TO THREADS   what a recovery waited for
  *   away NODE STRIPE FROM TO WHY          it may have been kept from that stripe
  *   refuse NODE STRIPE FROM TO            it certainly was
  *   silent NODE FROM TO                   no server heard it

@@ -34,6 +34,9 @@ public final class Run {
 
   static long seed;
 
+  /** The threads that the latest recovery waited for at its end. */
+  private static List<String> servedLast = List.of();
+
   /** Arguments: the directory, the seconds or 0 for one whole deck, the seed, the stripes. */
   public static void main(String[] args) throws Exception {
     Shell.open(Path.of(args[0]));
@@ -168,7 +171,11 @@ public final class Run {
   /** Waits until every server is in step and every thread of every node is served again. */
   private static boolean recover(String fault) throws Exception {
     long over = now();
-    boolean settled = Cluster.settle(), served = within(60, () -> Node.allUnserved(over).isEmpty());
+    servedLast = List.of("none");
+    boolean settled = Cluster.settle();
+    note("settled", over, now());
+    boolean served = within(60, () -> areAllServed(over));
+    note("served-last", over, now(), String.join(",", servedLast));
     holds("recovering", settled, over, "the servers were not in step a minute after " + fault);
     holds(
         "recovering",
@@ -185,6 +192,14 @@ public final class Run {
     // That stays broken. But if it was only slow, the other faults can still be judged.
     System.out.println("Over a minute to recover from " + fault);
     return Cluster.settle() && within(120, () -> Node.allUnserved(over).isEmpty());
+  }
+
+  private static boolean areAllServed(long since) throws IOException {
+    List<String> unserved = Node.allUnserved(since);
+    if (!unserved.isEmpty()) {
+      servedLast = unserved;
+    }
+    return unserved.isEmpty();
   }
 
   private static void finish() throws Exception {
