@@ -33,7 +33,7 @@ On one stripe, [a node ran out of memory](../bugs/questions-fill-node-memory.md)
 On four, [two calls lost their moments after a move](../bugs/move-loses-moment-of-short-call.md). Two nodes of that run were each paused once for a histogram of their memory, five minutes earlier.
 
 Four stripes again slowed as they went. All threads were served about 10 s after the first faults, and 56 s after the last, where 60 s are allowed.
-Renderings went from 4 s to 9 s, while the writes of the node that has only bystanders stayed near 20 ms. **Why is still not known.**
+Renderings went from 4 s to 9 s, while the writes of the node that has only bystanders stayed near 20 ms. [A later run](promises-on-whole-decks.md#why-four-stripes-slow-down) found a cause.
 
 No run tried a backup, a resize, a rolling restart, a follower or a full store. Only one stripe met a damaged disk, and only once.
 
