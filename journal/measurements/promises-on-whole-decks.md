@@ -70,3 +70,11 @@ The 20th to 23rd faults took 33, 25, 41 and 37 s to recover from, and in the con
 On a node with a large cache the wide call took 0.1 to 0.5 s throughout. On one stripe the evictions grew too, but the call stayed under 2 s where it was measured. Why four stripes suffer more is not known.
 
 A move waits for older calls, so this probably also explains the slow resizes: 4 to 7 minutes on four stripes, and about half a minute on one.
+
+## Other checks of the same product code
+
+| Check | Result |
+|---|---|
+| A second, separate checker: 420 s on two to four stripes, with resizes, a follower and restores | 138,147 calls and 61 faults. Every promise was kept. The slowest call took 32 s, through seven faults |
+| The same checker through a rolling upgrade from the jars of 034860e4, then level 3 and three kills | 120,144 calls. Every promise was kept, and old backups restored whole |
+| The simulator, 2,500 fresh seeds on one stripe and 2,500 on two to four | None failed |
