@@ -53,4 +53,23 @@ A row of OneHeap with no commit is of 11aad532.
 
 [The runs of 60 s](../../docs/reference/benchmarks.md#booking-at-a-steady-load) had a machine of their own. They are of bf188757, whose product code is that of 11aad532.
 In the quiet rounds the p99 at 75,000 a second was 11.6 and 9.5 ms, where [91740197](earlier-benchmarks.md#booking-for-60-s) had 7.5 and 5.5 on another machine. The release was not run at that rate.
-`web` and shipped `hot` were not run.
+
+## `web` and hot locks
+
+A third machine of the same kind ran c3332782, whose product code is that of 11aad532. It took three rounds of these closed loops, in this order.
+The host withheld the processors for 2.7 / 1.2 / 1.5 s. No request threw, and every audit passed but Spring Session's, which lost updates in each round.
+[benchmarks.jsonl](../../docs/reference/benchmarks.jsonl) has the seeds, in the tables `single`, `web` and `shipped`.
+
+| Run | Requests a second | p99, ms | Longest, ms | Server CPU, µs | Node CPU, µs | Compiling |
+| --- | --- | --- | --- | --- | --- | --- |
+| `hot --in-place 100 --threads 1 --seconds 8 --warm-up 25` | 1,500 / 1,470 / 1,283 | 15.2 / 14.1 / 14.3 | 31 / 26 / 22 | 1,789 / 869 / 883 | 1,160 / 1,305 / 1,563 | 10% / 11% / 12% |
+| `web --sessions 40000 --threads 32 --seconds 8 --warm-up 45` | 16,368 / 14,925 / 12,019 | 59.4 / 65.3 / 85.5 | 319 / 307 / 311 | 144 / 153 / 187 | 756 / 821 / 1,025 | 104% / 103% / 104% |
+| `web --peer spring-session-valkey --sessions 40000 --threads 32 --seconds 8 --warm-up 45` | 15,212 / 14,793 / 16,271 | 36.6 / 35.3 / 32.1 | 71 / 73 / 77 | 186 / 238 / 173 | 829 / 853 / 775 | 101% / 95% / 101% |
+| `hot --threads 100 --seconds 4 --warm-up 16` | 126,020 / 139,544 / 124,108 | 13.9 / 13.1 / 13.6 | 25 / 32 / 22 | 27 / 23 / 27 | 40 / 37 / 40 | 7% / 6% / 7% |
+| `hot --peer hazelcast-processors --threads 100 --seconds 4 --warm-up 16` | 83,079 / 96,227 / 102,520 | 30.7 / 30.6 / 33.5 | 47 / 77 / 41 | 48 / 44 / 41 | 68 / 62 / 56 | 12% / 15% / 12% |
+
+- **`web` was no faster than Spring Session:** 1.08, 1.01 and 0.74 times its rate, at 1.6 to 2.7 times its p99. The nodes of both compiled all the time, so neither was warm.
+  [33e57861](earlier-benchmarks.md#while-the-request-path-was-rebuilt) gave 1.3 times, on another machine, with the default number of sessions and 15 s more of warm-up. No control says which of these differences matters.
+- Shipped `hot` served 1.3 times Hazelcast's rate by medians, at under half its p99. [91740197](earlier-benchmarks.md#a-shipped-hot-lock) gave 0.4 times, on another machine.
+- **Whether one thread a node is slower than at 7fb22c338 is still open.** That commit was to take turns here, but its command never ran: `compare` refused `--commit` between the table and the run.
+  All three rounds are below its two quiet ones above, but the machine and the warm-up differ.
