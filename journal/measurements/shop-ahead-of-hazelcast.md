@@ -71,5 +71,9 @@ The host withheld the processors for 2.7 / 1.2 / 1.5 s. No request threw, and ev
 - **`web` was no faster than Spring Session:** 1.08, 1.01 and 0.74 times its rate, at 1.6 to 2.7 times its p99. The nodes of both compiled all the time, so neither was warm.
   [33e57861](earlier-benchmarks.md#while-the-request-path-was-rebuilt) gave 1.3 times, on another machine, with the default number of sessions and 15 s more of warm-up. No control says which of these differences matters.
 - Shipped `hot` served 1.3 times Hazelcast's rate by medians, at under half its p99. [91740197](earlier-benchmarks.md#a-shipped-hot-lock) gave 0.4 times, on another machine.
-- **Whether one thread a node is slower than at 7fb22c338 is still open.** That commit was to take turns here, but its command never ran: `compare` refused `--commit` between the table and the run.
-  All three rounds are below its two quiet ones above, but the machine and the warm-up differ.
+- **One thread a node showed no loss against 7fb22c338,** once the two took turns on a fourth machine, with the command above. But the rate followed the host, and the new code had no quiet round.
+
+| Four rounds | Hand-offs a second | The host withheld, s |
+|---|---|---|
+| 7fb22c338 | 1,644 / 1,234 / 1,018 / 949 | 0.2 / 5.1 / 13.6 / 14.9 |
+| 38ec7cd5 | 1,233 / 914 / 955 / 1,073 | 5.4 / 19.8 / 14.8 / 6.0 |
