@@ -9,7 +9,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <oneheap.version>0.3.0-SNAPSHOT</oneheap.version>
+    <oneheap.version>0.3.1-SNAPSHOT</oneheap.version>
   </properties>
 
   <repositories>

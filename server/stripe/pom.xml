@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.oneheap</groupId>
     <artifactId>oneheap-parent</artifactId>
-    <version>0.3.0-SNAPSHOT</version>
+    <version>0.3.1-SNAPSHOT</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 

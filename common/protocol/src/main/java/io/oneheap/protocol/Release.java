@@ -22,6 +22,8 @@ public record Release(String version, int lowestLevel, int highestLevel) {
   /** What each level adds is listed in docs/internals/protocol.md. */
   public static final int THIRD_LEVEL = 3;
 
+  public static final int FOURTH_LEVEL = 4;
+
   /** A caller's version is shown in logs and terminals. */
   private static final Pattern VERSION = Pattern.compile("[\\w.+-]{1,64}");
 
