@@ -120,6 +120,14 @@ jdk25() {
   local home=${JAVA_25_HOME:-$(grep -ls '^JAVA_VERSION="25' "$(dirname "$(readlink -f "$(command -v "${bin}java")")")"/../../*/release | head -1)}
   bin=${home%/release}/bin/; [[ $home && -x ${bin}java ]] || broken "set JAVA_25_HOME"
 }
+# faked CLOCK COMMAND...: runs it on a wall clock that `step CLOCK +1h` moves. Monotonic clocks are left alone.
+faked() {
+  local library; library=$(dpkg -L libfaketime | grep libfaketimeMT) || broken "install libfaketime"
+  step "$1" +0
+  LD_PRELOAD=$library FAKETIME_TIMESTAMP_FILE=$tmp/clock-$1 FAKETIME_CACHE_DURATION=1 \
+    FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME_FORCE_MONOTONIC_FIX=0 "${@:2}"
+}
+step() { echo "$2" >"$tmp/step"; mv "$tmp/step" "$tmp/clock-$1"; }
 
 ## Libraries
 
@@ -157,4 +165,25 @@ compile_kotlin() {
   library=$(echo "$jars"/kotlin-stdlib-"$release".jar "$jars"/kotlinx-coroutines-core-jvm-*.jar | tr " " :); cp=$tmp/classes:$library
   "${bin}java" -Xmx1g -XX:TieredStopAtLevel=1 -cp "$jars/*" org.jetbrains.kotlin.cli.jvm.K2JVMCompiler -no-stdlib -nowarn -jvm-target 17 \
     -cp "$agent:$library" -d "$tmp/classes" "$here"/*.kt || broken "kotlinc failed"
+}
+
+## Web sites
+
+# spring [GROUP:ARTIFACT...]: Spring Boot, the starter and check.Site.
+spring() {
+  depend io.oneheap:oneheap-spring-boot-starter org.springframework.boot:spring-boot-starter-web "$@"
+  compile "$fixtures/check/Site.java"
+}
+# site NAME PORT_OFFSET [OPTION...]: starts check.Site. `started NAME...` waits for it.
+site() { node "$1" -XX:TieredStopAtLevel=1 "-Djava.io.tmpdir=$tmp" check.Site --server.address=127.0.0.1 --server.port=$((port + $2)) --spring.application.name=site "${@:3}"; }
+started() { local name; for name; do await "$name" 'Started Site' 90; done; }
+# get USER PORT_OFFSET PATH: prints the body and the status, with that user's cookies.
+get() { curl -s --noproxy '*' -m 40 -b "$tmp/$1.jar" -c "$tmp/$1.jar" -w ' [%{http_code}]\n' "http://127.0.0.1:$((port + $2))$3"; }
+# answers PATTERN USER PORT_OFFSET PATH: shows the answer, and matches it.
+answers() { local got; got=$(get "${@:2}" | tr -d '\n'); echo "  $4: ${got:0:200}"; [[ $got =~ $1 ]]; }
+# listen USER PORT_OFFSET: logs in, and opens a socket to check.Sockets.
+listen() {
+  get "$1" "$2" /login >/dev/null
+  "${bin}java" "$fixtures/Listener.java" $((port + $2)) "$(awk '/SESSION/ {print $6 "=" $7}' "$tmp/$1.jar")" >"$tmp/$1.log" 2>&1 &
+  within 30 says "$1" '^(CONNECTED|closed|Exception)' && says "$1" ^CONNECTED
 }
