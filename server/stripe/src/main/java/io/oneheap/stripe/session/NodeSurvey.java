@@ -8,6 +8,7 @@ import io.oneheap.stripe.locks.LockTable;
 import io.oneheap.stripe.locks.NodeLocks;
 import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.member.NodeStream;
+import io.oneheap.stripe.pipeline.Pipeline;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Puts an operator's question to every node, and passes on each answer as it comes. Only the
  * operator waits, so a node that never answers costs the active nothing. A node's question to a
- * lock's holders goes the same way.
+ * lock's holders goes the same way. It is the front's.
  */
 final class NodeSurvey {
   private static final int OPEN_AT_ONCE = 64;
@@ -25,11 +26,13 @@ final class NodeSurvey {
 
   private final Collection<AdmittedNode> nodes;
   private final LockTable locks;
+  private final Pipeline pipeline;
   private final @Nullable Connection[] operators = new Connection[OPEN_AT_ONCE];
   private long lastTicket;
 
   /** Tickets start with the view, so an answer to an earlier active matches none. */
-  NodeSurvey(long view, Collection<AdmittedNode> nodes, LockTable locks) {
+  NodeSurvey(long view, Collection<AdmittedNode> nodes, LockTable locks, Pipeline pipeline) {
+    this.pipeline = pipeline;
     this.nodes = nodes;
     this.locks = locks;
     this.lastTicket = view << Integer.SIZE;
@@ -37,9 +40,10 @@ final class NodeSurvey {
 
   /** Asks the nodes, and returns them. */
   List<Reply.Node> begin(Connection operator, boolean threads) {
-    operators[place(++lastTicket)] = operator;
+    long ticket = ++lastTicket;
+    operators[place(ticket)] = operator;
     for (AdmittedNode node : nodes) {
-      sendIfRoom(node.member, to -> to.inspect(lastTicket, threads));
+      sendIfRoom(node.member, to -> to.inspect(ticket, threads));
     }
     return members();
   }
@@ -62,10 +66,10 @@ final class NodeSurvey {
     return node.isLive() ? node.stream() : null;
   }
 
-  private static void sendIfRoom(MemberNode node, Consumer<ToNode> message) {
+  private void sendIfRoom(MemberNode node, Consumer<ToNode> message) {
     NodeStream stream = streamTo(node);
     if (stream != null && stream.outbox.hasRoom()) {
-      message.accept(stream.outbox.now());
+      pipeline.toBack(() -> message.accept(stream.outbox.now()));
     }
   }
 

@@ -114,6 +114,36 @@ class LaggingBackTest {
   }
 
   @Test
+  void whatSlowSectionsSendDoesNotWaitForTheBack() {
+    a.take(1, WRITE);
+    stopBack();
+    a.publish(edits().create(1));
+    long logged = stripe.status().log().lastPosition();
+    b.say(s -> s.keepLocks(new long[] {id(1)}));
+    b.say(s -> s.whoHolds(id(1)));
+    a.say(s -> s.holdDescribed(id(1), b.incarnation, "by a thread"));
+
+    assertThat(stripe.status().contents().objects()).isZero();
+    resumeBack();
+    a.hears("saved 1", "describe #1");
+    b.hears("#1 held []", "#1 held [by a thread]");
+    assertThat(stripe.status().log().lastPosition()).isGreaterThan(logged);
+  }
+
+  @Test
+  void theRecordOfASlowSectionsReadsIsAppliedWithNoDrain() {
+    stripe.holdDisks();
+    a.publish(edits().create(1));
+    b.say(s -> s.keepLocks(new long[] {id(1)}));
+    stopBack();
+    stripe.releaseDisks();
+
+    assertThat(stripe.status().contents().objects()).isZero();
+    resumeBack();
+    a.hears("saved 1");
+  }
+
+  @Test
   void aPartHoldsUpItsLockThoughTheBackHasYetToPrepareIt() {
     startOneOfTwoStripes();
     a.save(edits().create(1, "old"));
