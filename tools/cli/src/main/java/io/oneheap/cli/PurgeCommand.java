@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
     name = "purge",
     sortOptions = false,
     description = {
-      "Erases from every server's memory and files what is unreachable or overwritten by now.",
+      "Erases from every server's store and files what is unreachable or overwritten by now.",
       "It frees nothing that a node still holds. Every server must be up."
     })
 final class PurgeCommand extends Subcommand {

@@ -216,7 +216,8 @@
  * <p>Each request that has the cookie is an access, at its end too. One is recorded only if the
  * last record is older than a 32nd of the timeout, or a minute if that is less. A request that
  * saves anyway records it after half of that. A session may live that much longer than its timeout,
- * and never shorter. {@code getLastAccessedTime} is as coarse.
+ * and no shorter, unless its request waits on a node that is paused or cut off (the known issue
+ * {@code stalled-request-loses-session}). {@code getLastAccessedTime} is as coarse.
  *
  * <p>Sessions expire by one clock in the heap, which nodes advance with their monotonic clocks. It
  * costs one small save a second, and adds 0.2 s to each deadline. The first node to start after

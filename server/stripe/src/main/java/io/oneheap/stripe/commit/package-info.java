@@ -59,7 +59,8 @@
  * </table>
  *
  * <p>Every server applies a record only once it is saved, and the active answers from applied state
- * alone. Nodes declare their grants, requests and copies to each new active.
+ * alone, except that an early hand-off's grant brings unsaved batches. Nodes declare their grants,
+ * requests and copies to each new active.
  *
  * <h2>Batches</h2>
  *

@@ -3,7 +3,9 @@
  * the way in.
  *
  * <p>The promise: a node is shown saved state only, a batch takes effect once at most, and a lock
- * passes on only when every batch written under it has a saved result or can never have one.
+ * passes on only when every batch written under it has a saved result or can never have one. The
+ * one exception is an early hand-off, in which a lock's next holder inherits batches that two
+ * servers hold in memory. See docs/internals/protocol.md.
  *
  * <h2>Bounds</h2>
  *

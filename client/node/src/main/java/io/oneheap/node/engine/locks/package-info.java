@@ -3,7 +3,8 @@
  *
  * <h2>Locks</h2>
  *
- * <p>Waiting for a lock that another thread holds has no time limit, as in Java.
+ * <p>Waiting for a lock that another thread holds has no time limit, as in Java. The Spring starter
+ * can refuse a web request's wait, with {@code LockBusyException}.
  *
  * <p>A grant brings the lock's object, those near it that have been seen to change and, if the lock
  * is hot, what others have just linked to them. It stays on the node until it is recalled or its

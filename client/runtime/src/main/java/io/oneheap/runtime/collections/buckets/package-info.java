@@ -11,7 +11,8 @@
  *     <td>Never stale. A repeat sends nothing while the node keeps the key's grant
  * <tr><td>{@code put}, {@code compute}, {@code merge} and any other call that changes an entry
  *     <td>Atomic across nodes. Counts as a release: it publishes all the thread's writes, and
- *         returns once they are saved
+ *         returns once they are saved. Inside a block, one whose result is unused may wait for the
+ *         block's end
  * <tr><td>{@code computeIfAbsent} or {@code putIfAbsent} on a present key; {@code remove} or
  *         {@code replace} that matches nothing
  *     <td>A read. Publishes nothing
