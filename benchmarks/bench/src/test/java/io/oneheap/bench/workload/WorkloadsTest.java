@@ -54,6 +54,16 @@ class WorkloadsTest {
   }
 
   @Test
+  void norDoesOneSellOutToManyThreads() throws IOException {
+    load(Booking.atHome(desk, new Scale(1, 12_800, 20_000, 7, true)));
+    for (int thread = 0; thread < 12_800; thread++) {
+      Workload.Client client = workload.client(post(0), thread, new SplittableRandom(thread));
+      IntStream.range(0, 20).forEach(request -> client.request());
+    }
+    assertThat(service.seatMap(0).freeCount()).isGreaterThan(SeatMap.SEATS / 3);
+  }
+
+  @Test
   void auditFindsALostChange() throws IOException {
     load(Booking.atHome(desk, SCALE));
     ledger.begin(0);
