@@ -1,6 +1,7 @@
 package io.oneheap.simulator;
 
 import static io.oneheap.protocol.message.CoverMessages.CALM_NANOS;
+import static io.oneheap.protocol.message.CoverMessages.LONG_CALM_NANOS;
 import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,8 +11,10 @@ import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedThread;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.stripe.copies.CalmObjects;
+import io.oneheap.stripe.member.Outboxes;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Node {@code b} reads {@code two.detail()}, on stripe 1, with no lock. It becomes calm. */
@@ -131,6 +134,51 @@ class CalmScenariosTest extends StripesStory {
     long fetches = sim.trace.count("fetch");
     sees(b.thread().read(two.detail()), two.detail(), 1);
     assertThat(sim.trace.count("fetch")).isEqualTo(fetches);
+  }
+
+  @Test
+  void inACrowdAReaderDoesNotWaitForAStripeThatIsSomewhatLate() {
+    startCalendars();
+    gatherACrowd();
+    calmOn(b);
+    succeeds(b.thread().increment(sim.layout.buckets.get(1)));
+    sim.world.runFor(5 * MILLISECOND); // So that the stripe has said how far it is.
+    holdMessagesTo(b, 1);
+    sim.world.runFor(2 * CALM_NANOS);
+
+    SimulatedThread reader = b.thread().increment(one.detail()).read(two.detail());
+    assertThat(sim.world.runUntil(reader::isIdle, CALM_NANOS)).isTrue();
+  }
+
+  @Test
+  void aSilentReaderInACrowdSeesNoOldVersionAfterANewOne() {
+    gatherACrowd();
+    calmOn(b);
+    Faults.Fault late = holdMessagesTo(b, 1);
+    long start = sim.world.nowNanos();
+    var writer = ran(a.thread().increment(two.detail()));
+    assertThat(sim.world.nowNanos() - start).isLessThan(LONG_CALM_NANOS + 2 * CALM_NANOS);
+
+    succeeds(writer.increment(one.detail()));
+    seesOnlyLater(late);
+  }
+
+  @Test
+  void aNewActiveWithNoCrowdHasAShortCalm() {
+    gatherACrowd().forEach(sim::dismiss);
+    failOver(1);
+    sim.world.runFor(SECOND);
+    calmOn(b);
+    Faults.Fault late = holdMessagesTo(b, 1);
+
+    succeeds(a.thread().increment(two.detail()).increment(one.detail()));
+    seesOnlyLater(late);
+  }
+
+  private List<SimulatedNode> gatherACrowd() {
+    var crowd = IntStream.range(0, Outboxes.CROWD).mapToObj(each -> join("c" + each)).toList();
+    sim.await("long calm", () -> b.core.memberships().get(1).calmNanos() == LONG_CALM_NANOS);
+    return crowd;
   }
 
   private void startCalendars() {

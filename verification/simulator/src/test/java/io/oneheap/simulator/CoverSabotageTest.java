@@ -29,7 +29,7 @@ class CoverSabotageTest {
   void aNodeThatKeepsARecalledCoverSeesHalfABatch() {
     assertBreaks(
         Promise.NEVER_NEW_THEN_OLD,
-        new Cut("node.engine.core.StripeReceiver", "uncovered", "onUncovered", NOTHING),
+        new Cut("node.engine.core.CoverReceiver", "uncovered", "onUncovered", NOTHING),
         "theHolderThenWaitsForTheInvalidation");
   }
 
@@ -88,7 +88,7 @@ class CoverSabotageTest {
   @Test
   void soDoesOneThatIgnoresTheAnnouncement() {
     assertBreaksCalm(
-        new Cut("node.engine.core.StripeReceiver", "calmEnds", "onCalm", NOTHING),
+        new Cut("node.engine.core.CoverReceiver", "calmEnds", "onCalm", NOTHING),
         "norDoesOneThatHasHeardOnlyTheAnnouncement");
   }
 
@@ -97,6 +97,13 @@ class CoverSabotageTest {
     assertBreaksCalm(
         new Cut("stripe.copies.CalmObjects", "begin", "lastGiven", 0L),
         "calmIsToldOnlyBehindTheBatchesThatWereAlreadyLogged");
+  }
+
+  @Test
+  void soDoesACalmThatIsLongOnlyOnTheNodes() {
+    assertBreaksCalm(
+        new Cut("stripe.session.ActiveView", "lengthenCalmInCrowd", "lengthen", NOTHING),
+        "aSilentReaderInACrowdSeesNoOldVersionAfterANewOne");
   }
 
   private static void assertBreaksCalm(Cut cut, String story) {

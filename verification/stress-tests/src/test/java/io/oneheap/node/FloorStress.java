@@ -135,7 +135,7 @@ public final class FloorStress {
   @Outcome(expect = FORBIDDEN, desc = "Calm counted from a stamp that came after its end.")
   @State
   public static class AsCalmEnds {
-    private static final long FLOOR = CoverMessages.CALM_STAMPS + 2;
+    private static final long FLOOR = CoverMessages.stampsIn(CoverMessages.CALM_NANOS) + 2;
 
     private final Cached node = new Cached(FLOOR);
 

@@ -15,6 +15,7 @@ public final class CoverCodec {
   private static final int WILL_CHANGE = Tags.COVER + 8;
   private static final int CALM = Tags.COVER + 9;
   private static final int CALM_ENDS = Tags.COVER + 10;
+  private static final int CALM_IS_LONG = Tags.COVER + 11;
 
   private CoverCodec() {}
 
@@ -82,6 +83,11 @@ public final class CoverCodec {
     default void calmEnds(long id) {
       begin(CALM_ENDS).writeVar(id);
     }
+
+    @Override
+    default void calmIsLong() {
+      begin(CALM_IS_LONG);
+    }
   }
 
   static void readToNode(int tag, Input in, CoverMessages.ToNode to) {
@@ -92,6 +98,7 @@ public final class CoverCodec {
       case COVER_LIMIT -> to.coverLimit(in.readVar());
       case CALM -> to.calm(Ids.read(in));
       case CALM_ENDS -> to.calmEnds(Ids.read(in));
+      case CALM_IS_LONG -> to.calmIsLong();
       default -> throw Tags.unknown(tag);
     }
   }

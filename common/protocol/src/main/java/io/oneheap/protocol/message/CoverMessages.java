@@ -7,8 +7,8 @@ import io.oneheap.protocol.net.Topology;
  * object if the active logs no change to it that is not made under that lock. So a node that has
  * the lock's grant knows that its copy is the latest, without hearing from the stripe.
  *
- * <p>An object is <i>calm</i> if the active announces its next change {@link #CALM_STAMPS} ahead.
- * So any node's copy is good for that long after what the node has heard from the stripe.
+ * <p>An object is <i>calm</i> if the active announces its next change {@link #CALM_NANOS} ahead. So
+ * any node's copy is good for that long after what the node has heard from the stripe.
  */
 public final class CoverMessages {
   /** The most objects that one message may name. */
@@ -17,10 +17,15 @@ public final class CoverMessages {
   /** How long a change to a calm object waits. A busy node hears from each stripe more often. */
   public static final long CALM_NANOS = 20_000_000;
 
-  /** How far the date takes stamps in that time. */
-  public static final long CALM_STAMPS = CALM_NANOS / 1000 * Topology.MAX_STRIPES;
+  /** The same among many nodes, each of which hears from a stripe less often. */
+  public static final long LONG_CALM_NANOS = 80_000_000;
 
   private CoverMessages() {}
+
+  /** Returns how far the date takes stamps in some time. */
+  public static long stampsIn(long nanos) {
+    return nanos / 1000 * Topology.MAX_STRIPES;
+  }
 
   /** What a node sends. */
   public interface ToStripe {
@@ -59,5 +64,8 @@ public final class CoverMessages {
 
     /** It is calm no longer. Its next change is stamped above all that it has vouched for. */
     void calmEnds(long id);
+
+    /** From here on in this connection, each end is announced {@link #LONG_CALM_NANOS} ahead. */
+    void calmIsLong();
   }
 }

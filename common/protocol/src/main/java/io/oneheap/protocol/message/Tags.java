@@ -11,6 +11,7 @@ final class Tags {
   static final int DELEGATION = 0x40;
   static final int MOMENT = 0x50;
   static final int GARBAGE = 0x60;
+  static final int PACE = 0x70;
   static final int WATCH = 0x90;
   static final int HAND_OFF = 0xA0;
   static final int HOLDER = 0xC0;

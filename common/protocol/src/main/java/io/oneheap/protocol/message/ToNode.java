@@ -22,4 +22,5 @@ public interface ToNode
         DelegationMessages.ToNode,
         MomentMessages.ToNode,
         GarbageMessages.ToNode,
+        PaceMessages.ToNode,
         MoveMessages.ToNode {}

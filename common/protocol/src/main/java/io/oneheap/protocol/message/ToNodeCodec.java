@@ -18,6 +18,7 @@ public final class ToNodeCodec extends FrameWriter
         DelegationCodec.ToNodeWriter,
         MomentCodec.ToNodeWriter,
         GarbageCodec.ToNodeWriter,
+        PaceCodec.ToNodeWriter,
         MoveCodec.ToNodeWriter {
   public ToNodeCodec(Connection connection) {
     super(connection);
@@ -39,6 +40,7 @@ public final class ToNodeCodec extends FrameWriter
       case Tags.DELEGATION -> DelegationCodec.readToNode(tag, in, to);
       case Tags.MOMENT -> MomentCodec.readToNode(tag, in, to);
       case Tags.GARBAGE -> GarbageCodec.readToNode(tag, in, to);
+      case Tags.PACE -> PaceCodec.readToNode(tag, in, to);
       case Tags.MOVE -> MoveCodec.readToNode(tag, in, to);
       default -> throw Tags.unknown(tag);
     }

@@ -24,6 +24,17 @@ class QueueingDelayTest {
     assertThat(afterTrips(1)).isZero();
   }
 
+  @Test
+  void aRouteThatStaysLongerIsNoQueueForGood() {
+    afterTrips(1);
+    assertThat(afterTrips(20)).isPositive();
+    for (int seconds = 0; seconds < 130; seconds += 5) {
+      afterTrips(20);
+      afterTrips(20);
+    }
+    assertThat(afterTrips(20)).isZero();
+  }
+
   private long afterTrips(long... millis) {
     for (int trip = 0; trip < 100; trip++) {
       clockNanos += 25 * MILLI;

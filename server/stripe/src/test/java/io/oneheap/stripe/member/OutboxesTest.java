@@ -73,6 +73,28 @@ class OutboxesTest implements Connection {
     assertThat(frames).isEqualTo(2);
   }
 
+  @Test
+  void onlyANodeThatSpacesItsOwnFramesGetsAnAnswerToEachAtOnce() {
+    outboxes.pace(40 * MILLI);
+    assertThat(framesForThreeQuestions()).isOne();
+
+    outbox.tellGap();
+    assertThat(framesForThreeQuestions()).isEqualTo(3);
+    outbox.now().pong();
+    outboxes.flush();
+    assertThat(frames).isEqualTo(3);
+  }
+
+  private int framesForThreeQuestions() {
+    frames = 0;
+    for (int question = 0; question < 3; question++) {
+      outbox.nodeSpoke();
+      outbox.now().pong();
+      outboxes.flush();
+    }
+    return frames;
+  }
+
   private int framesForAnAnswerEachMilli(long congestionNanos) {
     outboxes.pace(congestionNanos);
     nowNanos += 100 * MILLI;

@@ -85,6 +85,7 @@ public final class SimulatedNode {
   private boolean leaving;
   private long blindUntilNanos;
   private long pausedNanos;
+  private boolean isTurnPlanned;
 
   SimulatedNode(SimulatedCluster cluster, String host, long cacheBytes) {
     this.cluster = cluster;
@@ -117,9 +118,19 @@ public final class SimulatedNode {
                 collector));
     calls = new ThreadCalls(cluster, core);
     collector.addRoot(core);
-    process.afterEachPass(core::flush);
+    process.afterEachPass(this::flush);
     process.execute(core::tick);
     process.every(NodeCore.TICK_NANOS, core::tick);
+  }
+
+  /** Flushes the core, and has another pass follow when a spaced frame may leave. */
+  void flush() {
+    core.flush();
+    long nanos = core.memberships().nanosUntilTurn();
+    if (nanos != Long.MAX_VALUE && !isTurnPlanned) {
+      isTurnPlanned = true;
+      process.after(nanos, () -> isTurnPlanned = false);
+    }
   }
 
   public SimulatedThread thread() {

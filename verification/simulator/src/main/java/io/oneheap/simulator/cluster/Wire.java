@@ -127,6 +127,9 @@ public final class Wire implements Connection, Connection.Listener {
   private boolean greeted;
   private boolean closed;
 
+  /** How many frames the node has sent. */
+  public long framesSent;
+
   Wire(
       SimulatedCluster cluster,
       SimulatedNode node,
@@ -167,6 +170,7 @@ public final class Wire implements Connection, Connection.Listener {
 
   @Override
   public void send(byte[] frame) {
+    framesSent++;
     if (greeted) {
       List<Message> messages = cluster.decoder.toStripe(frame);
       note(messages);
@@ -227,7 +231,7 @@ public final class Wire implements Connection, Connection.Listener {
       messages.forEach(message -> node.hears(this, message));
       listener.received(this, frame);
       node.afterFrame();
-      node.core.flush();
+      node.flush();
     }
   }
 

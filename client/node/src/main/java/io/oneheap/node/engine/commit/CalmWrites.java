@@ -3,7 +3,6 @@ package io.oneheap.node.engine.commit;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
-import io.oneheap.protocol.message.CoverMessages;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -14,11 +13,11 @@ import java.util.Map;
  */
 public final class CalmWrites {
   /** The announcement may take longer on its way than the batch. */
-  private static final long WAIT_NANOS = CoverMessages.CALM_NANOS + 2_000_000;
+  private static final long SLACK_NANOS = 2_000_000;
 
   private final Memberships memberships;
 
-  /** When each wait ends, earliest first. */
+  /** When each wait ends, in the order of their beginnings. */
   private final Map<Strand, Long> dueNanos = new LinkedHashMap<>();
 
   CalmWrites(Memberships memberships) {
@@ -32,7 +31,8 @@ public final class CalmWrites {
         strand.section.hasAnnounced = true;
         strand.drafts.handles().forEach(this::announce);
         dueNanos.remove(strand);
-        dueNanos.put(strand, memberships.nowNanos() + WAIT_NANOS);
+        long calmNanos = memberships.of(strand.drafts.handle(i).id()).calmNanos();
+        dueNanos.put(strand, memberships.nowNanos() + calmNanos + SLACK_NANOS);
       }
     }
     strand.section.hasAnnounced = strand.section.hasAnnounced && dueNanos.containsKey(strand);

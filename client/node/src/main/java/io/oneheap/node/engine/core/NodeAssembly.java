@@ -283,7 +283,7 @@ final class NodeAssembly {
         hideCopiesIfLapsed(membership);
         hideCopiesWhileAway(membership);
       }
-      memberships.tick();
+      memberships.tick(executors.served());
       spanning.tick();
       batches.turnedAway.tick();
       stalls.tick(locks.probes::lookForHolder);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CoverRequests {
   /** A version must have lasted for a second, so that calm costs no writer much of its time. */
-  private static final long OLD_STAMPS = 50 * CoverMessages.CALM_STAMPS;
+  private static final long OLD_STAMPS = CoverMessages.stampsIn(1_000_000_000);
 
   private CoverRequests() {}
 
