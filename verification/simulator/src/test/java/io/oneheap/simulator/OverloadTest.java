@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.simulator.cluster.Setup;
+import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.world.World;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.util.stream.IntStream;
@@ -31,7 +32,6 @@ class OverloadTest {
     rush.bodyNanos = SECOND / CALLS_A_SECOND;
     rush.thinkNanos = THREADS * rush.bodyNanos / 4;
     rush.speculates = false;
-    rush.hasFaults = true;
     rush.start();
     sim.world.runFor(2 * SECOND);
   }
@@ -68,6 +68,7 @@ class OverloadTest {
   void norDoesAnotherStripesOutage(long seed) {
     this.seed = seed;
     begin(3, 20);
+    rush.hasFaults = true;
     sim.faults.killStripe(1);
     sim.world.runFor(5 * SECOND);
     sim.faults.healAll();
@@ -78,7 +79,7 @@ class OverloadTest {
   @Test
   void aHolderThatCannotHearAnotherStripeIsReplaced() {
     begin(3, 20);
-    sim.faults.stall(requireNonNull(rush.holder()), 1, false, true);
+    sim.faults.stall(faultyHolder(), 1, false, true);
 
     recoversWithin(ServerSettings.LEASE_NANOS + 2 * SECOND);
   }
@@ -87,12 +88,19 @@ class OverloadTest {
   @ValueSource(ints = {1, 3})
   void soIsOneThatStandsStill(int stripes) {
     begin(stripes, 20);
-    sim.faults.pause(requireNonNull(rush.holder()));
+    sim.faults.pause(faultyHolder());
 
     recoversWithin(ServerSettings.LEASE_NANOS + 2 * SECOND);
   }
 
+  private SimulatedNode faultyHolder() {
+    SimulatedNode holder = requireNonNull(rush.holder());
+    rush.mayExpire.add(holder);
+    return holder;
+  }
+
   private void recoversWithin(long nanos) {
+    rush.hasFaults = true;
     sim.world.runFor(nanos);
     servesMostOfItsBest();
     assertThat(rush.stepsInPlace).isLessThanOrEqualTo(8);

@@ -65,7 +65,7 @@ class StripeCallScenariosTest extends StripesStory {
   }
 
   @Test
-  void aMoveWaitsForASlowNodesCalls_andMeanwhileOtherCallersTakeTheirLocks() {
+  void aMoveWaitsForASlowNodesCalls_andThenLetsOtherCallersGoOn() {
     heatTheLock();
     for (SimulatedNode node : List.of(a, a, b)) {
       pay(sim.transfers.payer(node), 0, OTHER_ACCOUNT);
@@ -77,12 +77,18 @@ class StripeCallScenariosTest extends StripesStory {
     SimulatedOperator.move(sim, stripe(0), Partitions.parse("2"), 1, Integer.MAX_VALUE);
     until("holdCalls", a, 0);
     sim.world.runFor(10 * MILLISECOND);
-    long startNanos = sim.world.nowNanos();
-    pay(sim.transfers.payer(a), 0, OTHER_ACCOUNT);
-    assertThat(sim.world.nowNanos() - startNanos).isBetween(SECOND / 10, 3 * SECOND / 10);
-    sim.world.runFor(SECOND);
-
+    long requests = sim.trace.count("acquire");
+    Payer caller = sim.transfers.payer(a);
+    caller.make(sim.transfers.newTransfer(0, OTHER_ACCOUNT, 0));
+    sim.world.runFor(3 * SECOND / 2);
     assertThat(isCalledOff[0]).isFalse();
+    assertThat(caller.isIdle()).isFalse();
+    assertThat(sim.trace.count("acquire")).isEqualTo(requests);
+    sim.world.runFor(SECOND * 6 / 10);
+
+    assertThat(isCalledOff[0]).isTrue();
+    assertThat(caller.isIdle()).isTrue();
+    assertThat(caller.failures).isEmpty();
     slow[0].heal();
     sim.poll("the move", () -> stripe(1).active().holdings().owned().contains(2));
   }

@@ -53,6 +53,9 @@ public final class Waiter {
    */
   public boolean hasCalled;
 
+  /** Whether that call has yet to leave. */
+  public boolean awaitsPlace;
+
   public Waiter(Runnable wake) {
     this.wake = wake;
   }

@@ -29,6 +29,10 @@ public final class DelegationCodec {
   /** The question has this tag, and so has its answer. */
   private static final int CALL_FATES = Tags.DELEGATION;
 
+  // Each of these has the tag of a message that goes the other way.
+  private static final int TAKE_BACK = QUEUED;
+  private static final int HAND_BACK = DECLINE;
+
   private DelegationCodec() {}
 
   /** Writes what a node sends. */
@@ -54,6 +58,11 @@ public final class DelegationCodec {
     @Override
     default void decline(long caller, long number) {
       begin(DECLINE).writeFixed(caller).writeVar(number);
+    }
+
+    @Override
+    default void takeBack(long number) {
+      begin(TAKE_BACK).writeVar(number);
     }
 
     @Override
@@ -84,6 +93,7 @@ public final class DelegationCodec {
           to.offer(Ids.read(in), in.readVar(), Want.readAll(in), Shipment.read(in), in.readSized());
       case REPLY -> to.reply(in.readFixed(), in.readVar(), in.readVar(), in.readSized());
       case DECLINE -> to.decline(in.readFixed(), in.readVar());
+      case TAKE_BACK -> to.takeBack(in.readVar());
       case CONFIRM_CALLS -> to.confirmCalls(in.readVar(), Ids.readAll(in));
       case ASK_ANSWER -> to.askAnswer(in.readFixed(), in.readVar());
       case CONFIRM_FORMER_CALLS ->
@@ -108,6 +118,11 @@ public final class DelegationCodec {
       Output out = begin(SERVE_SHIPPED).writeVar(lock).writeFixed(caller).writeVar(number);
       shipment.write(out);
       out.writeSized(parcel);
+    }
+
+    @Override
+    default void handBack(long lock, long caller, long number) {
+      begin(HAND_BACK).writeVar(lock).writeFixed(caller).writeVar(number);
     }
 
     @Override
@@ -153,6 +168,7 @@ public final class DelegationCodec {
       case SERVE_SHIPPED ->
           to.serveShipped(
               Ids.read(in), in.readFixed(), in.readVar(), Shipment.read(in), in.readSized());
+      case HAND_BACK -> to.handBack(Ids.read(in), in.readFixed(), in.readVar());
       case QUEUED -> to.queued(in.readVar());
       case REST -> to.rest(Ids.read(in), in.readVar());
       case ANSWERED -> to.answered(in.readVar(), in.readVar(), in.readSized());

@@ -41,6 +41,11 @@ public final class DelegationMessages {
     void decline(long caller, long number);
 
     /**
+     * Asks for one of this node's calls to be handed back, unless it has begun. From level 4 on.
+     */
+    void takeBack(long number);
+
+    /**
      * Says that the node has the answer to each of its calls up to a number, except {@code open}.
      */
     void confirmCalls(long through, long[] open);
@@ -62,6 +67,9 @@ public final class DelegationMessages {
 
     /** Does {@link #serve} for an offer. Copies of what it needs follow, where they are small. */
     void serveShipped(long lock, long caller, long number, Shipment shipment, Input parcel);
+
+    /** Passes on a {@link ToStripe#takeBack} to the node that was asked to serve the call. */
+    void handBack(long lock, long caller, long number);
 
     /** Declines an offer that no node has seen. The node is now queued for the lock. */
     void queued(long number);

@@ -36,6 +36,9 @@ final class OpenCall {
 
   State state = State.CREATING;
 
+  /** Whether its caller has asked for it back, so that its holder is not to blame for that. */
+  boolean isWantedBack;
+
   /** When it came into that state. */
   long sinceNanos;
 

@@ -54,6 +54,9 @@
  * more for each visit in that time. A caller's node becomes the home if the holder declines its
  * call, or lacks its code, its executor or an initialised class.
  *
+ * <p>A node has 4,096 <i>places</i> for open calls at each stripe, and one lock takes at most half
+ * of them. Further callers wait on their node, in order. So do all during the lull of a move.
+ *
  * <p>Waiting never fails a call. One that has only waited is <i>handed back</i>: its caller makes
  * it again, however often, and it goes to the head of the line.
  *
@@ -67,6 +70,8 @@
  *     <td>The holder
  * <tr><td>After 1 s in a line that has had no answer for that long
  *     <td>The stripe
+ * <tr><td>If its caller takes it back before its body has begun, from level 4
+ *     <td>Whichever has it
  * </table>
  *
  * <p>If a holder that is not busy with earlier calls hands back two rounds of them, the lock moves
@@ -81,8 +86,11 @@
  * <p>Every failure <i>declines</i> the call, which is an answer too. A decline counts against the
  * call, unless that was handed back, or a stripe that it needs has changed its active or is away.
  * After two the caller does the work in place. A delegated call does so after one, unless its
- * node's calls on that lock were being answered. Once an outage has lasted for the time limit,
- * every decline counts.
+ * node's calls on that lock were being answered.
+ *
+ * <p>Once an outage has lasted for the time limit, a thread whose call has come back for 3 s waits
+ * in the lock's queue, where it can tell whether it must throw. It calls again when the outage ends
+ * or the lock comes free.
  *
  * <table>
  * <tr><th>What happens <th>Who declines
@@ -133,6 +141,8 @@
  * <tr><td>{@code OverloadTest}
  *     <td>A lock that is offered four times what it can serve stays fast and fair, and recovers
  *         from faults
+ * <tr><td>{@code CollapseTest}
+ *     <td>No crowd, move or long outage sends a hot lock from node to node
  * <tr><td>{@code ./oneheap chaos}
  *     <td>Delegated deposits, mixed with plain ones, keep every promise
  * </table>

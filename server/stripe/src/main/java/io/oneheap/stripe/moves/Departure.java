@@ -29,6 +29,9 @@ final class Departure {
 
   private static final long LONGEST_HOLD_NANOS = 4_000_000_000L;
 
+  /** Calls have this long to end in the first try, and this much longer in each further one. */
+  private static final long CALLS_NANOS = 2_000_000_000;
+
   /** After a failed try they have this long undisturbed, for each try so far. */
   private static final long REST_NANOS = 250_000_000;
 
@@ -70,6 +73,7 @@ final class Departure {
   private long proposeAtNanos;
   private long patienceNanos = PATIENCE_NANOS;
   private long holdNanos = FIRST_HOLD_NANOS;
+  private long callsEndAtNanos;
 
   /** When the present try ends, or else when the next may begin. */
   private long turnAtNanos;
@@ -143,13 +147,10 @@ final class Departure {
     }
   }
 
-  /**
-   * Calls may take their time, since new callers soon take their locks themselves. But no wait
-   * helps while a stripe is away that a call or a batch may need.
-   */
+  /** No wait helps while a stripe is away that a call or a batch may need. */
   private void watch(Lull present, long elapsedNanos) {
     boolean waitingHelps = active.others().allOthers(active.others()::reaches);
-    if (present.isDisturbed()) {
+    if (present.isDisturbed() || (!present.holdsBatches() && nowNanos >= callsEndAtNanos)) {
       endLull(present);
     } else if (waitingHelps && !present.holdsBatches()) {
       turnAtNanos = nowNanos + holdNanos;
@@ -180,6 +181,7 @@ final class Departure {
     } else if (nowNanos >= turnAtNanos) {
       step = "handing over";
       lull = new Lull(active, order.target());
+      callsEndAtNanos = nowNanos + (tries + 1) * CALLS_NANOS;
       turnAtNanos = nowNanos + holdNanos;
     }
   }

@@ -22,9 +22,10 @@
  *         30 s
  *     <td>Nothing
  * <tr><td>Lull
- *     <td>Each node ends its calls, and then its batches on the source. Reads and locks go on
- *     <td>New calls wait for 200 ms at most, and then take their locks themselves. Then calls and
- *         those releases wait, for 250 ms at most in the first try
+ *     <td>Each node ends its calls, and then its batches on the source. From level 4 it takes back
+ *         the calls that have not begun. Reads and locks go on
+ *     <td>Shipped and delegated calls wait, and so does a section that could be shipped, unless its
+ *         lock is on its node. Then those releases wait too, for 250 ms at most in the first try
  * <tr><td>Give
  *     <td>The target saves that it is ready. One record on the source then decides the move, and
  *         gives the partitions a higher <i>tenure</i>
@@ -52,8 +53,8 @@
  *     <td>The move is called off, and the target erases its copy
  * <tr><td>The source fails after it
  *     <td>The target hears of it from the next active, or from any node that knows
- * <tr><td>A call is slow
- *     <td>The lull waits for it, for up to 30 s
+ * <tr><td>A call or a node is slow
+ *     <td>The lull ends after 2 s, and each further one waits 2 s longer, for up to 30 s in all
  * <tr><td>Batches are slow
  *     <td>The lull ends, and the next holds them for twice as long, up to 4 s
  * <tr><td>A node joins or loses a connection during the lull, or it waits for a stripe that is away

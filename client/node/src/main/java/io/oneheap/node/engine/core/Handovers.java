@@ -4,7 +4,6 @@ import io.oneheap.node.engine.link.Lease;
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Batch;
-import io.oneheap.node.object.Ticks;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.Tenures;
@@ -18,28 +17,18 @@ import org.jspecify.annotations.Nullable;
  * declares its grants as after a failover.
  */
 final class Handovers {
-  /** Calls that last longer than this may be waiting for threads whose own calls are held. */
-  private static final long CALLS_NANOS = 2 * Ticks.NANOS;
-
-  /** After this long any caller takes its lock itself, though that sends a hot one round. */
-  private static final long LONG_CALLS_NANOS = 200_000_000;
-
   /** One try of a source's. It lasts until the node knows what has become of it. */
   private static final class Lull {
     final long tenure;
-    final long sinceNanos;
 
     /** Null until the source holds batches too. */
     @Nullable Membership target;
 
-    boolean isSlow;
-    boolean isLong;
     boolean isAnswered;
     boolean isConnected = true;
 
-    Lull(long tenure, long sinceNanos) {
+    Lull(long tenure) {
       this.tenure = tenure;
-      this.sinceNanos = sinceNanos;
     }
 
     /** Returns whether the source may give the partitions away, and count on this node. */
@@ -71,7 +60,8 @@ final class Handovers {
   }
 
   void holdCalls(Membership source, long tenure) {
-    lulls.put(source, new Lull(tenure, memberships.nowNanos()));
+    lulls.put(source, new Lull(tenure));
+    node.calls.takeAllBack();
     update();
   }
 
@@ -110,7 +100,6 @@ final class Handovers {
   void advance() {
     if (!lulls.isEmpty()) {
       lulls.forEach(this::answerIfDue);
-      lulls.values().forEach(this::noticeIfSlow);
     }
     if (owing != 0) {
       missed.forEach(this::giveUpIfDown);
@@ -137,15 +126,6 @@ final class Handovers {
         && memberships.nowNanos() - move.atNanos > Lease.AWAY_NANOS
         && memberships.in(withheld).stream().anyMatch(Membership::isInTouch)) {
       source.giveUp();
-    }
-  }
-
-  private void noticeIfSlow(Lull lull) {
-    long age = memberships.nowNanos() - lull.sinceNanos;
-    if (!lull.isLong && age > (lull.isSlow ? LONG_CALLS_NANOS : CALLS_NANOS)) {
-      lull.isSlow = true;
-      lull.isLong = age > LONG_CALLS_NANOS;
-      update();
     }
   }
 
@@ -230,14 +210,10 @@ final class Handovers {
   private void update() {
     memberships.resting = owing;
     memberships.holdsCalls = false;
-    memberships.hurriesHolders = false;
-    memberships.hurriesCallers = false;
     lulls.forEach(
         (source, lull) -> {
           memberships.resting |= lull.target == null ? 0 : source.bit();
           memberships.holdsCalls |= lull.isConnected;
-          memberships.hurriesHolders |= lull.isConnected && lull.isSlow && lull.target == null;
-          memberships.hurriesCallers |= lull.isConnected && lull.isLong && lull.target == null;
         });
     node.stalls.wakeAll();
   }

@@ -17,6 +17,7 @@ import io.oneheap.node.engine.conflicts.LocalLockCheck;
 import io.oneheap.node.engine.conflicts.RecentChanges;
 import io.oneheap.node.engine.delegation.BroughtCopies;
 import io.oneheap.node.engine.delegation.CallExecutors;
+import io.oneheap.node.engine.delegation.CallGate;
 import io.oneheap.node.engine.delegation.CallNeeds;
 import io.oneheap.node.engine.delegation.Calls;
 import io.oneheap.node.engine.delegation.CarriedDrafts;
@@ -157,6 +158,7 @@ final class NodeAssembly {
             stalls,
             cache,
             sections,
+            new CallGate(memberships, checks, stalls, executors, locks, occupants),
             executors,
             locks,
             occupants,

@@ -3,9 +3,11 @@ package io.oneheap.node.engine.delegation;
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.OutputTurn;
+import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Release;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -43,11 +45,6 @@ final class Confirmations {
     this.open = open;
     this.clock = clock;
     this.dueNanos = clock.getAsLong();
-  }
-
-  /** Counts the calls that a confirmation would have to leave out. */
-  int exceptions() {
-    return open.size() + printing.size();
   }
 
   void called(Membership owner) {
@@ -96,12 +93,16 @@ final class Confirmations {
     dueNanos = now + INTERVAL_NANOS;
   }
 
-  private void confirm(Membership owner, long through) {
-    long[] except =
+  /** If too many calls would have to be left out, it stops short of the first that does not fit. */
+  private void confirm(Membership owner, long lastNumber) {
+    long[] kept =
         LongStream.concat(
                 open.keySet().longStream().filter(number -> open.get(number).owner == owner),
                 printing.stream().filter(call -> call.owner == owner).mapToLong(Printing::number))
+            .sorted()
             .toArray();
+    long[] except = Arrays.copyOf(kept, Math.min(kept.length, Limits.IDS_PER_MESSAGE));
+    long through = except.length < kept.length ? kept[except.length] - 1 : lastNumber;
     owner.link.send(stripe -> stripe.confirmCalls(through, except));
     for (Former former : formers) {
       if (former.owner == owner) {

@@ -2,6 +2,7 @@ package io.oneheap.node.engine.delegation;
 
 import io.oneheap.node.engine.commit.Batches;
 import io.oneheap.node.engine.commit.Drafting;
+import io.oneheap.node.engine.commit.EncodedBatch;
 import io.oneheap.node.object.Batch;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
@@ -26,6 +27,7 @@ public final class NewObjects {
   private final Strand creator;
 
   private final Map<Strand, Batch> awaited = new HashMap<>();
+  private boolean lackedRoom;
 
   public NewObjects(
       Function<Runnable, Strand> newStrand,
@@ -42,9 +44,16 @@ public final class NewObjects {
   @Nullable Batch publish(List<Handle> unsaved) {
     // An empty draft makes the batch carry the creation.
     unsaved.forEach(handle -> drafting.draft(creator, handle, Slots.of()));
-    Batch batch = batches.publishAlone(batches.encode(creator, null));
+    EncodedBatch encoded = batches.encode(creator, null);
+    lackedRoom = encoded == null;
+    Batch batch = batches.publishAlone(encoded);
     drafting.dropDrafts(creator);
     return batch;
+  }
+
+  /** Returns whether the last batch has stayed only because it was not yet time for it. */
+  boolean lackedRoom() {
+    return lackedRoom;
   }
 
   /** Has a strand wait for such a batch, because its offer's stripe cannot. */

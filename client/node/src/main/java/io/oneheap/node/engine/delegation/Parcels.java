@@ -11,6 +11,7 @@ import io.oneheap.protocol.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A call's arguments or its answer, as slot values and as bytes. See {@link Answers}. */
@@ -67,9 +68,9 @@ final class Parcels {
     }
   }
 
-  static boolean anyCollected(@Nullable Object[] values) {
+  static boolean anyHandle(@Nullable Object[] values, Predicate<Handle> test) {
     boolean[] found = {false};
-    forEachHandle(values, handle -> found[0] |= handle.isCollected);
+    forEachHandle(values, handle -> found[0] |= test.test(handle));
     return found[0];
   }
 

@@ -3,7 +3,6 @@ package io.oneheap.node.engine.delegation;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Ticks;
-import io.oneheap.node.section.Stalls;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Answers;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -25,7 +24,7 @@ final class Retries {
   private static final int FIRST_PAUSE_TICKS = 4;
 
   private final Memberships memberships;
-  private final Stalls stalls;
+  private final LockWatches watches;
 
   /** The locks on which delegated calls have lately been answered, and at which tick. */
   private final Long2LongLinkedOpenHashMap servedLately = new Long2LongLinkedOpenHashMap();
@@ -36,9 +35,9 @@ final class Retries {
   private long ticks;
   private long pausesBegun;
 
-  Retries(Memberships memberships, Stalls stalls) {
+  Retries(Memberships memberships, LockWatches watches) {
     this.memberships = memberships;
-    this.stalls = stalls;
+    this.watches = watches;
   }
 
   void delegatedCallAnswered(Handle lock) {
@@ -49,7 +48,7 @@ final class Retries {
     if (call.isQueued) {
       return false;
     } else if (hasOnlyWaited(strand, call)) {
-      return true;
+      return watches.handedBack(strand, call.lock);
     }
     int declines = ++strand.section.declines;
     if (!call.isOffer) {
@@ -57,23 +56,19 @@ final class Retries {
     } else if (!memberships.isStriped()) {
       return declines < MAX_DECLINES;
     } else if (declines < STRIPED_MAX_DECLINES) {
-      pause(strand, declines, call.owner.id() + ++pausesBegun);
+      // Offers that were declined together spread out, or they would meet the culprit again.
+      long random = HashCommon.mix(call.owner.id() + ++pausesBegun);
+      pause(strand, Math.floorMod(random, FIRST_PAUSE_TICKS * declines * declines));
     }
     return declines < STRIPED_MAX_DECLINES;
   }
 
-  /**
-   * Once an outage has lasted for the time limit, every decline counts. A thread that queues for
-   * the lock can tell whether it should throw.
-   */
   private boolean hasOnlyWaited(Strand strand, Calls.Call call) {
     boolean isBlameless =
         call.outlivedConnection
             || call.fate.stamp == Answers.ONLY_WAITED
             || !memberships.areServing(stripesOf(strand, call.lock));
-    return isBlameless
-        && (call.creations == null || call.creations.failure() == null)
-        && !stalls.hasLasted(memberships.firstLeaseEndNanos(memberships.everyStripe()));
+    return isBlameless && (call.creations == null || call.creations.failure() == null);
   }
 
   /** Returns the set of the stripes that a strand's call is known to need. */
@@ -85,9 +80,7 @@ final class Retries {
     return stripes;
   }
 
-  /** Spreads out the offers that were declined together, or they would meet the culprit again. */
-  private void pause(Strand strand, int declines, long seed) {
-    int length = Math.floorMod(HashCommon.mix(seed), FIRST_PAUSE_TICKS * declines * declines);
+  void pause(Strand strand, int length) {
     if (length > 0) {
       paused.put(strand, ticks + length);
     }

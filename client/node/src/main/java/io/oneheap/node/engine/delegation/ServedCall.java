@@ -43,6 +43,9 @@ final class ServedCall {
 
   boolean wasReady;
 
+  /** Whether its caller has asked for it back while a worker had it. */
+  boolean isWantedBack;
+
   int timesLackedLock;
   int timesLackedCopy;
 
@@ -78,6 +81,10 @@ final class ServedCall {
     this.arrivedNanos = arrivedNanos;
     this.arrivedThrough = membership.timeline.through();
     this.stripes = membership.bit();
+  }
+
+  boolean is(long itsCaller, long itsNumber) {
+    return number == itsNumber && caller == itsCaller;
   }
 
   /**

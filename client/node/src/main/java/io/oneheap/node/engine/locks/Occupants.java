@@ -90,6 +90,20 @@ public final class Occupants {
     add(strand);
     waits(strand, lock);
     strand.waiter.hasCalled = true;
+    strand.waiter.awaitsPlace = false;
+  }
+
+  /** So does one whose call cannot leave yet. */
+  public void awaitsPlace(Strand strand, Handle lock) {
+    calls(strand, lock);
+    strand.waiter.awaitsPlace = true;
+  }
+
+  public void stopsAwaitingPlace(Strand strand) {
+    if (strand.waiter.awaitsPlace) {
+      strand.waiter.awaitsPlace = false;
+      add(strand); // So that the next tick forgets it.
+    }
   }
 
   public void tick() {
@@ -99,7 +113,9 @@ public final class Occupants {
 
   private boolean leaves(Strand strand) {
     Listing listing = strand.holds.listing;
-    boolean isQueued = strand.waiter.queuedFor != Mode.NONE && strand.holds.count() == 0;
+    boolean isQueued =
+        (strand.waiter.queuedFor != Mode.NONE || strand.waiter.awaitsPlace)
+            && strand.holds.count() == 0;
     boolean isIdle = listing.isIdleAfterTick(MAX_IDLE_TICKS) && !strand.waiter.awaitsLock();
     if (!strand.waiter.awaitsLock()) {
       strand.waiter.awaited = null; // It would keep the object from being collected.

@@ -1,0 +1,12 @@
+# A crowd collapsed a hot lock
+
+**Found** by an independent, model-run test at the limits of load. Three nodes served one seat map with a virtual thread for each request. After a burst of 15,000 on each, the rate fell from 34,000 a second to a few hundred, and stayed there.
+
+**Cause.** A node with 4,096 open calls sent every further thread to the lock. Each node then always awaited the lock, so the line of calls stood still and never freed a place.
+The same happened when the batch for a call's new objects had no room, and while a node rechecked its objects after an expiry.
+
+**Fix.** The thread waits for a place, in order. See [the decision](../decisions/waiting-for-a-place.md). It waits in the other two cases too, unless a stripe is down.
+
+**Cost.** Two map entries for each call. One node has at most 2,048 open calls on one lock, which is the holder's largest window.
+
+**Test.** `CollapseTest.moreCallersThanANodeHasPlacesFor`.

@@ -1,0 +1,109 @@
+package io.oneheap.simulator;
+
+import static io.oneheap.simulator.world.World.MILLISECOND;
+import static io.oneheap.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Partitions;
+import io.oneheap.simulator.cluster.Setup;
+import io.oneheap.simulator.faults.SimulatedOperator;
+import io.oneheap.simulator.world.World;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * On a slow network, something keeps the callers of a lock of stripe 0 from shipping. They must not
+ * queue for the lock, and once that is over the same load must be served about as fast.
+ */
+class CollapseTest {
+  private static final int CALLS_A_SECOND = 1000;
+  private static final long TIME_LIMIT_NANOS = 5 * SECOND;
+
+  private Simulation sim;
+  private SeatRush rush;
+
+  private void begin(int stripes, int nodes, int threads, int offeredASecond) {
+    Setup setup =
+        Setup.PLAIN
+            .withStripes(stripes)
+            .withReplica(Setup.replica(1 << 20, 1 << 30))
+            .withTimeLimit(TIME_LIMIT_NANOS);
+    sim = new Simulation(new World(1), setup, null);
+    rush = new SeatRush(sim, nodes, threads);
+    sim.network.setDelay(5 * MILLISECOND, 10 * MILLISECOND);
+    rush.bodyNanos = SECOND / CALLS_A_SECOND;
+    rush.thinkNanos = SECOND * nodes * threads / offeredASecond;
+    rush.speculates = false;
+  }
+
+  @AfterEach
+  void seatsAndCartsAgree() {
+    sim.faults.healAll();
+    assertThat(rush.end()).isTrue();
+  }
+
+  @Test
+  void moreCallersThanANodeHasPlacesFor() {
+    begin(1, 3, Answers.OPEN_CALLS + 500, CALLS_A_SECOND);
+    rush.bodyNanos /= 4;
+    long thinkNanos = rush.thinkNanos;
+    rush.thinkNanos = 100 * MILLISECOND;
+    rush.start();
+    sim.world.runFor(2 * SECOND);
+    rush.thinkNanos = thinkNanos;
+
+    assertThat(rateFor(2 * SECOND)).isGreaterThan(3 * CALLS_A_SECOND);
+    assertThat(rush.handOffs).isLessThanOrEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1,10,600", "1,2,64,4000"})
+  void aMove(int source, int target, int threads, int offeredASecond) {
+    begin(3, 40, threads, offeredASecond);
+    rush.start();
+    sim.world.runFor(2 * SECOND);
+    int rate = rateFor(2 * SECOND);
+    int handOffs = rush.handOffs;
+
+    SimulatedOperator.move(
+        sim, sim.stripes.get(source), Partitions.parse("" + source), target, Integer.MAX_VALUE);
+    sim.await("the lull", () -> sim.trace.count("holdCalls") > 0);
+    long lullNanos = sim.world.nowNanos();
+    sim.await("the move", () -> sim.owners.of(Ids.of(1, source)) == target);
+
+    assertThat(sim.world.nowNanos() - lullNanos).isLessThan(SECOND);
+    sim.world.runFor(2 * SECOND);
+    assertThat(rateFor(2 * SECOND)).isGreaterThan(rate * 2 / 3);
+    assertThat(rush.handOffs - handOffs).isLessThanOrEqualTo(8);
+  }
+
+  @Test
+  void anOutageThatOutlastsTheTimeLimit() {
+    begin(3, 40, 16, 600);
+    rush.start();
+    sim.world.runFor(3 * SECOND);
+    int rate = rateFor(2 * SECOND);
+    int handOffs = rush.handOffs;
+
+    rush.hasFaults = true;
+    rush.mayTimeOut = true;
+    sim.faults.killStripe(1);
+    sim.world.runFor(4 * TIME_LIMIT_NANOS);
+    assertThat(rush.stepsTimedOut).as("threads that the outage has failed").isPositive();
+    sim.faults.healAll();
+    sim.world.runFor(3 * SECOND);
+
+    assertThat(rateFor(2 * SECOND)).isGreaterThan(rate * 2 / 3);
+    assertThat(rush.handOffs - handOffs).isLessThanOrEqualTo(8);
+  }
+
+  private int rateFor(long nanos) {
+    int steps = rush.stepsDone;
+    sim.world.runFor(nanos);
+    return (int) ((rush.stepsDone - steps) * SECOND / nanos);
+  }
+}
