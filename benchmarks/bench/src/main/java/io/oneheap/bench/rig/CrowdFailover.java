@@ -8,6 +8,8 @@ import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.Jvm;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.LocalServer;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -45,7 +47,7 @@ public final class CrowdFailover {
 
   private CrowdFailover() {}
 
-  public static void main(String[] args) {
+  public static void main(String[] args) throws IOException {
     Jvm servers = Jvm.current().withCpus(System.getProperty("serverCpus")).plusOptions(args);
     ClusterSpec spec =
         ClusterSpec.defaults().withJvm(servers).withStripes(Integer.getInteger("stripes", 1));
@@ -63,6 +65,9 @@ public final class CrowdFailover {
       Process lost = LOSES_NODE ? LostNode.start(cluster.addresses(), NODES, SESSIONS) : null;
       System.gc(); // Or one pause, while the sessions are young, would stop every node.
       new CrowdFailover().run(nodes, cluster.active(0), lost);
+      Files.readAllLines(cluster.active(0).log()).stream()
+          .filter(line -> line.contains("has recovered"))
+          .forEach(System.out::println);
     }
     System.exit(0);
   }

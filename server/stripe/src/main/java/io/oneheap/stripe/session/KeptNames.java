@@ -65,6 +65,7 @@ final class KeptNames {
     if (adoption != null) {
       view.log.atFrontAfterConfirmation(false, () -> view.pipeline.toBack(adoption));
     }
+    view.admissions.recovery.named(runs.length / KeptRuns.ENTRY_NUMBERS);
     if (session.isCheckingIn()) {
       view.admissions.countSpares(session, node, runs.length / KeptRuns.ENTRY_NUMBERS);
     }
