@@ -29,6 +29,18 @@ public final class KeptRuns {
     this.send = send;
   }
 
+  /** Orders some ids so that each run's are in a row. They then take the fewest entries. */
+  public static void sortByRun(long[] ids, int from, int to) {
+    int belowSerial = Long.numberOfTrailingZeros(Ids.of(1, 0));
+    for (int i = from; i < to; i++) {
+      ids[i] = Long.rotateRight(ids[i], belowSerial);
+    }
+    Arrays.sort(ids, from, to);
+    for (int i = from; i < to; i++) {
+      ids[i] = Long.rotateLeft(ids[i], belowSerial);
+    }
+  }
+
   /** Returns how many entries there have been. */
   public int count() {
     return count;

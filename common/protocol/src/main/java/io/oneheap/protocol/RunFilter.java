@@ -24,6 +24,21 @@ public final class RunFilter {
     this.words = words;
   }
 
+  /** Returns a filter of these ids that is as small as their runs allow. */
+  public static RunFilter of(long[] ids) {
+    RunFilter filter = new RunFilter(ids.length);
+    for (long id : ids) {
+      filter.add(id);
+    }
+    filter.shrink();
+    return filter;
+  }
+
+  /** Returns an empty filter of the same size. */
+  public RunFilter emptied() {
+    return new RunFilter(new long[words.length]);
+  }
+
   /** Returns what {@link #mayHave} takes. Both sides of a connection must get the same. */
   public static long hashOf(long id) {
     long hash = Ids.run(id) * 0x9E3779B97F4A7C15L;
@@ -32,23 +47,32 @@ public final class RunFilter {
 
   public void add(long id) {
     long hash = hashOf(id);
-    words[wordOf(hash)] |= bitsOf(hash);
+    words[wordOf(hash, words.length)] |= bitsOf(hash);
   }
 
   public boolean mayHave(long hash) {
-    return (~words[wordOf(hash)] & bitsOf(hash)) == 0;
+    return (~words[wordOf(hash, words.length)] & bitsOf(hash)) == 0;
   }
 
-  private int wordOf(long hash) {
-    return (int) (hash >>> 32) & (words.length - 1);
+  /** Returns how many words it has, which is a power of two. */
+  public int words() {
+    return words.length;
   }
 
-  private static long bitsOf(long hash) {
+  public long word(int index) {
+    return words[index];
+  }
+
+  /** Returns which of so many words has a hash's bits. */
+  public static int wordOf(long hash, int words) {
+    return (int) (hash >>> 32) & (words - 1);
+  }
+
+  public static long bitsOf(long hash) {
     return 1L << (hash >>> 58) | 1L << (hash >>> 52 & 63);
   }
 
-  /** Makes this as small as its runs allow. Returns false if it has none. */
-  public boolean shrink() {
+  private void shrink() {
     long set = 0;
     for (long word : words) {
       set += Long.bitCount(word);
@@ -61,7 +85,6 @@ public final class RunFilter {
       }
     }
     words = Arrays.copyOf(words, length);
-    return set > 0;
   }
 
   public void write(Output out) {

@@ -38,7 +38,7 @@ class KeptCopySabotageTest {
   void unlessAnUnnamedCopyIsInvalidatedALockShowsItsOldVersion() {
     assertBreaks(
         Promise.ACQUIRER_SEES_EARLIER_RELEASES.name(),
-        new Cut("stripe.copies.KeptCopies", "outdate", "remove", false),
+        new Cut("stripe.copies.KeptCopies", "outdate", "forEachPassing", NOTHING),
         "aCopyThatIsYetToBeNamedIsInvalidated");
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.NodeStatistics;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Lock;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.faults.Faults;
@@ -15,6 +16,7 @@ import io.oneheap.simulator.model.LockedCell;
 import io.oneheap.simulator.world.FakeProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** Which copies and covers a node takes over to a new connection. Each group has its own stripe. */
@@ -41,6 +43,24 @@ class KeptCopyScenariosTest extends StripesStory {
     assertThat(b.core.statistics().faults()).isEqualTo(before.faults());
     assertThat(sim.trace.count("grant")).isEqualTo(grants);
     assertThat(b.core.statistics().catchUps()).isEqualTo(before.catchUps());
+  }
+
+  @Test
+  void otherStripesCopiesCostNoSlices() {
+    coverOn(b);
+    List<Handle> others =
+        new Random(1)
+            .longs(1_000)
+            .mapToObj(hash -> b.handle(Ids.inPartition(Ids.bucket(hash), 0)))
+            .toList();
+    b.execute(() -> b.core.prefetch(others));
+    sim.poll("the copies", () -> others.stream().allMatch(handle -> handle.followed));
+    die(a);
+    failOver(1);
+    sim.world.runFor(2 * SECOND);
+
+    assertThat(sim.trace.count("nameCopies")).isBetween(1L, 2L);
+    assertThat(sim.trace.count("named")).isEqualTo(sim.trace.count("nameCopies"));
   }
 
   @Test

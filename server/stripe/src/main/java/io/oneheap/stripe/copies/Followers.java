@@ -92,6 +92,14 @@ final class Followers {
     return added;
   }
 
+  /** Does {@link #addAll} with no search, for a number that follows nothing of the run. */
+  int addFirst(long run, long bits, int number) {
+    runs.seek(run);
+    runs.add((long) number << Integer.SIZE | bits);
+    size += Long.bitCount(bits);
+    return Long.bitCount(bits);
+  }
+
   /** Reports an object's followers. {@code action} must not use the table. */
   void forEach(long id, IntConsumer action) {
     for (int at = runs.seek(id) - 1; at >= 0; at--) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,31 +23,39 @@ import org.slf4j.LoggerFactory;
  * millions, so it looks up no object: it goes through the {@link LatestChanges} instead.
  *
  * <p>A check-in has only a filter of its node's {@link UnnamedCopies}. Their names are asked for
- * after the welcome, a few at each tick. Below the third level, the check-in has the names.
+ * after the welcome, from a few nodes at a time. Below the third level, the check-in has the names.
  *
  * <p>It is the back's.
  */
 public final class KeptCopies {
   private static final Logger LOG = LoggerFactory.getLogger(KeptCopies.class);
 
-  /** About a fifth of the time. */
-  private static final int ENTRIES_PER_TICK = 4096;
+  /**
+   * So many slices are on their way at once. The next is asked for as one ends, so naming takes its
+   * turn with the requests, and all the time that they leave.
+   */
+  private static final int OPEN_SLICES = 16;
 
-  /** Asking for a slice and reading it takes as long as this many entries do. */
-  private static final int ENTRIES_FOR_ASKING = 64;
+  /** A slice that is so late no longer counts as open, or a few slow nodes would stop the rest. */
+  private static final long LATE_NANOS = 100_000_000;
 
   private static final int RUNS_IN_CHECK_IN = 1 << 14;
 
   private final CopyTracker tracker;
   private final Followers followers;
+  private final LongSupplier nanos;
   private final LongList warming = new LongArrayList();
 
   /** In order of check-in. The first are served first, so that there are ever fewer. */
   private final List<UnnamedCopies> unnamed = new ArrayList<>();
 
-  KeptCopies(CopyTracker tracker, Followers followers) {
+  private final FilterBank<UnnamedCopies> filters = new FilterBank<>();
+  private long invalidations;
+
+  KeptCopies(CopyTracker tracker, Followers followers, LongSupplier nanos) {
     this.tracker = tracker;
     this.followers = followers;
+    this.nanos = nanos;
   }
 
   /** Begins to count a node as a follower of all that passes a filter. */
@@ -55,6 +64,7 @@ public final class KeptCopies {
     node.keptRuns = filter;
     node.unnamed = new UnnamedCopies(node, filter);
     unnamed.add(node.unnamed);
+    filters.add(node.unnamed, filter);
   }
 
   /**
@@ -78,15 +88,19 @@ public final class KeptCopies {
     return isComplete;
   }
 
-  /** Asks for as many names as one tick has time for. */
+  /** Keeps {@link #OPEN_SLICES} on their way. */
   void askForNames() {
-    int left = ENTRIES_PER_TICK;
-    for (int i = 0; i < unnamed.size() && left > 0; i++) {
+    long now = unnamed.isEmpty() ? 0 : nanos.getAsLong();
+    int open = 0;
+    for (UnnamedCopies copies : unnamed) {
+      open += copies.isAsked && now - copies.askedAtNanos < LATE_NANOS ? 1 : 0;
+    }
+    for (int i = 0; i < unnamed.size() && open < OPEN_SLICES; i++) {
       UnnamedCopies copies = unnamed.get(i);
       if (!copies.isAsked && copies.node.stream.isWelcomed()) {
-        left -= ENTRIES_FOR_ASKING + copies.sliceEntries;
+        open++;
         copies.isAsked = true;
-        copies.sliceEntries = 0;
+        copies.askedAtNanos = now;
         copies.node.stream.outbox.now().nameCopies();
       }
     }
@@ -96,9 +110,7 @@ public final class KeptCopies {
   public void follow(NodeStream stream, long[] entries) {
     NodeCopies node = tracker.of(stream);
     UnnamedCopies presumed = node.unnamed;
-    if (presumed != null) {
-      presumed.sliceEntries += entries.length / ENTRY_NUMBERS;
-    } else if (node.keptRuns == null) {
+    if (presumed == null && node.keptRuns == null) {
       node.keptRuns = new RunFilter(RUNS_IN_CHECK_IN);
     }
     warm(entries);
@@ -110,7 +122,9 @@ public final class KeptCopies {
       } else {
         Objects.requireNonNull(node.keptRuns).add(run);
       }
-      if (objects != 0) {
+      if (objects != 0 && presumed != null && presumed.follow(run)) {
+        tracker.count(node, followers.addFirst(run, objects, stream.number));
+      } else if (objects != 0) {
         tracker.count(node, followers.addAll(run, objects, stream.number));
       }
     }
@@ -132,35 +146,45 @@ public final class KeptCopies {
       LOG.debug("A node has named its copies");
       forget(node);
     }
+    askForNames();
   }
 
   void forget(NodeCopies node) {
-    unnamed.remove(node.unnamed);
+    if (node.unnamed != null) {
+      unnamed.remove(node.unnamed);
+      filters.remove(node.unnamed);
+    }
     node.unnamed = null;
   }
 
   /** Invalidates the unnamed copies of all but one connection. Returns whether there may be any. */
   boolean outdate(long id, int kept) {
-    boolean any = false;
-    long hash = RunFilter.hashOf(id);
-    for (int i = 0; i < unnamed.size(); i++) {
-      UnnamedCopies copies = unnamed.get(i);
-      if (copies.node.stream.number != kept && copies.remove(id, hash)) {
-        LOG.debug("A copy that is yet to be named is invalidated");
-        tracker.tellOutdated(copies.node, id);
-        any = true;
-      }
+    if (unnamed.isEmpty()) {
+      return false;
     }
-    return any;
+    long before = invalidations;
+    long hash = RunFilter.hashOf(id);
+    filters.forEachPassing(
+        hash,
+        copies -> {
+          if (copies.node.stream.number != kept && copies.remove(id, hash)) {
+            LOG.debug("A copy that is yet to be named is invalidated");
+            tracker.tellOutdated(copies.node, id);
+            invalidations++;
+          }
+        });
+    return invalidations > before;
   }
 
   /** Reports the nodes that may have an unnamed copy of an object. */
   void forEachHolder(long id, Consumer<NodeCopies> action) {
     long hash = RunFilter.hashOf(id);
-    for (UnnamedCopies copies : unnamed) {
-      if (copies.mayInclude(id, hash)) {
-        action.accept(copies.node);
-      }
-    }
+    filters.forEachPassing(
+        hash,
+        copies -> {
+          if (copies.mayInclude(id, hash)) {
+            action.accept(copies.node);
+          }
+        });
   }
 }

@@ -15,13 +15,15 @@ final class UnnamedCopies {
 
   final NodeCopies node;
 
-  /** Whether a slice of names is on its way. */
+  /** Whether a slice of names is on its way, and since when. */
   boolean isAsked;
 
-  /** How many entries the last slice had, which is the guess for the next. */
-  int sliceEntries;
+  long askedAtNanos;
 
   private final RunFilter filter;
+
+  /** The runs of which the connection has followed anything. */
+  private final RunFilter followed;
 
   /** For each run, a bit for each object that has been invalidated. */
   private final Long2IntOpenHashMap invalidated = new Long2IntOpenHashMap();
@@ -29,6 +31,14 @@ final class UnnamedCopies {
   UnnamedCopies(NodeCopies node, RunFilter filter) {
     this.node = node;
     this.filter = filter;
+    this.followed = filter.emptied();
+  }
+
+  /** Notes that an object is followed. Returns whether it is surely the first of its run. */
+  boolean follow(long id) {
+    boolean isFirst = !followed.mayHave(RunFilter.hashOf(id));
+    followed.add(id);
+    return isFirst;
   }
 
   /** {@code hash} is the id's {@link RunFilter#hashOf}. */

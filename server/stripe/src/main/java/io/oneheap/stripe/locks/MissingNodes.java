@@ -29,6 +29,10 @@ public final class MissingNodes {
   /** The locks that none can have, because another node gave up a write grant of them since. */
   private LongSet vouchedFor = new LongOpenHashSet();
 
+  // The locks that none was found to have, and to write. A request asks several times.
+  private LongSet notHeld = new LongOpenHashSet();
+  private LongSet notWritten = new LongOpenHashSet();
+
   /** The partitions whose locks they may have. */
   private Partitions undeclared = Partitions.ALL;
 
@@ -56,7 +60,7 @@ public final class MissingNodes {
     MovedGrants moved =
         expected != null && expected.partitions.equals(undeclared) ? expected : null;
     expected = null;
-    vouchedFor.clear();
+    forgetLocks();
     for (NodeLocks node : all) {
       Listing told = moved == null ? null : moved.of(node);
       if (!node.member.hasExpired()) {
@@ -73,21 +77,29 @@ public final class MissingNodes {
       LOG.info(
           "Every node has checked in or expired. {} free locks were granted before that",
           grantsAhead);
-      vouchedFor = new LongOpenHashSet();
+      forgetLocks();
       grantsAhead = 0;
     }
     return heldUp;
   }
 
+  private void forgetLocks() {
+    vouchedFor = new LongOpenHashSet();
+    notHeld = new LongOpenHashSet();
+    notWritten = new LongOpenHashSet();
+  }
+
   /** Returns whether one may have a grant in the way. Its {@link #remove} then names the lock. */
   boolean holdUp(long lock, Mode mode) {
-    if (isInQuestion(lock)) {
+    LongSet clear = mode == Mode.WRITE ? notHeld : notWritten;
+    if (isInQuestion(lock) && !clear.contains(lock)) {
       for (Missing node : nodes.values()) {
         if (node.listing.conflictsWith(lock, mode)) {
           node.holdsUp.add(lock);
           return true;
         }
       }
+      clear.add(lock);
     }
     return false;
   }

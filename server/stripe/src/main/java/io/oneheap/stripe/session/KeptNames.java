@@ -25,6 +25,7 @@ final class KeptNames {
 
   private final NodeSession session;
   private Stage stage = Stage.NONE;
+  private boolean hasNamed;
 
   KeptNames(NodeSession session) {
     this.session = session;
@@ -38,6 +39,7 @@ final class KeptNames {
   /** {@code filter} is null if the check-in has had the names. */
   void keepSince(long through, @Nullable RunFilter filter) {
     expect(session.isCheckingIn() && stage == Stage.NONE, "the end of the kept copies");
+    expect(filter == null || !hasNamed, "a filter behind names");
     ActiveView view = session.active();
     AdmittedNode node = session.checkedInNode();
     view.pipeline.drain();
@@ -55,6 +57,7 @@ final class KeptNames {
    */
   void keep(long[] runs) {
     expect(stage == (session.isCheckingIn() ? Stage.NONE : Stage.NAMING), "a list of kept copies");
+    hasNamed = true;
     ActiveView view = session.active();
     AdmittedNode node = session.checkedInNode();
     NodeStream stream = requireNonNull(node.stream);

@@ -38,9 +38,10 @@
  * by stamp on its next use.
  *
  * <p>The node reads its copies from the welcome on, and hears of every change that passes its
- * filter. Meanwhile the active asks the nodes for their copies' names and covers, about 4,000 runs
- * of neighbouring ids at each tick. A node's covers and calm objects on that stripe count again
- * after its last slice. Below level 3, the check-in itself names up to 131,072 runs.
+ * filter. Meanwhile the active asks 16 nodes at a time for their copies' names and covers, in
+ * slices of 16,384 objects. A node's covers and calm objects on that stripe count again after its
+ * last slice. After the last node's, a new active logs "View N has recovered", with the times of
+ * these steps. Below level 3, the check-in itself names up to 131,072 runs.
  *
  * <p>A new active knows the live incarnations from the log, and gives each a full lease. A claimed
  * write grant can be used and passed on at once. Any other lock waits for the missing nodes that

@@ -8,11 +8,15 @@ import io.oneheap.protocol.KeptRuns;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.RunFilter;
+import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.stripe.copies.CalmObjects;
 import io.oneheap.stripe.settings.GarbageSettings;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +64,48 @@ class KeptCopiesTest {
     stripe.pass(10);
 
     keeper.hears("invalidate #1", "invalidate #2", "invalidate #3");
+  }
+
+  @Test
+  void theNextSliceWaitsForNoTick() {
+    writer.save(edits().create(1));
+    checkInKeeping(keeper, id(1));
+    stripe.pass(10);
+    keeper.hears("kept", "welcome 0", "nameCopies");
+
+    keeper.say(to -> to.named(false));
+    keeper.hears("nameCopies");
+  }
+
+  @Test
+  void onlySomeNodesAreAskedAtOnceButSlowOnesStopNobody() {
+    writer.save(edits().create(1));
+    List<TestNode> nodes = Stream.generate(stripe::node).limit(20).toList();
+    nodes.forEach(node -> checkInKeeping(node, id(1)));
+    stripe.pass(10);
+    assertThat(nodes).filteredOn(node -> node.heard().contains("nameCopies")).hasSize(16);
+
+    stripe.pass(200);
+    assertThat(nodes).filteredOn(node -> node.heard().contains("nameCopies")).hasSize(4);
+  }
+
+  @Test
+  void aRunThatIsFetchedAndNamedInPiecesIsFollowedOnce() {
+    writer.save(edits().create(1, "a").create(2, "b").create(3, "c"));
+    checkInKeeping(keeper, id(1));
+    stripe.pass(10);
+    keeper.fetch(id(1), Want.NO_COPY);
+    keeper.say(to -> LongStream.of(id(1), id(2), id(3), id(2)).forEach(id -> keep(to, id)));
+    keeper.say(to -> to.named(true));
+    keeper.heard();
+
+    writer.save(edits().set(id(1), "x").set(id(2), "y").set(id(3), "z"));
+    stripe.pass(10);
+    keeper.hears("invalidate #1", "invalidate #2", "invalidate #3");
+  }
+
+  private static void checkInKeeping(TestNode node, long id) {
+    node.checkIn(to -> to.keepUnnamed(Long.MAX_VALUE - 1, RunFilter.of(new long[] {id})));
   }
 
   @ParameterizedTest

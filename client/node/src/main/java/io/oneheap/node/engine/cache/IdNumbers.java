@@ -2,9 +2,10 @@ package io.oneheap.node.engine.cache;
 
 import io.oneheap.protocol.Ids;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 
 /**
  * Maps ids to numbers. The ids of one {@linkplain Ids#run run} lie side by side, so objects that
@@ -69,15 +70,15 @@ public final class IdNumbers {
     ids[gap] = FREE;
   }
 
-  /** Reports an id of each run, and seldom more. It reads one array, from start to end. */
-  void forEachRun(LongConsumer action) {
-    long last = FREE;
+  /** Returns the ids that pass a test. Those of one run are near each other. */
+  long[] idsWhere(LongPredicate test) {
+    LongArrayList found = new LongArrayList();
     for (long id : ids) {
-      if (id != FREE && (last == FREE || Ids.run(id) != Ids.run(last))) {
-        last = id;
-        action.accept(id);
+      if (id != FREE && test.test(id)) {
+        found.add(id);
       }
     }
+    return found.toLongArray();
   }
 
   void clear() {

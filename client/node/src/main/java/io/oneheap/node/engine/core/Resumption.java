@@ -9,8 +9,6 @@ import io.oneheap.protocol.KeptRuns;
 import io.oneheap.protocol.Release;
 import io.oneheap.protocol.RunFilter;
 import io.oneheap.protocol.message.ToStripe;
-import java.util.Collections;
-import java.util.Iterator;
 
 /**
  * Takes the node's copies of one stripe's objects over to a new connection. The check-in has a
@@ -19,27 +17,26 @@ import java.util.Iterator;
  * count again after the last.
  */
 final class Resumption {
-  /** Slices start small and double, so that the work which has waited goes first. */
-  private static final int FIRST_SLICE_HANDLES = 4;
+  /** A slice holds the node's mutex for a millisecond or two. */
+  private static final int MAX_SLICE_IDS = 1 << 14;
 
-  /** A slice holds the node's mutex for about a millisecond. */
-  private static final int MAX_SLICE_HANDLES = 1 << 13;
-
-  private static final int MAX_SLICE_ENTRIES = 1 << 10;
+  /** So small caches take the same steps as large ones, and tests reach those. */
+  private static final int LEAST_SLICES = 2;
 
   /** Below the third level, this bounds the time that one check-in takes of a new active. */
   private static final int MAX_CHECK_IN_ENTRIES = 1 << 17;
+
+  private static final long[] NO_IDS = {};
 
   private final NodeAssembly node;
   private final Membership owner;
   private final Window window;
   private boolean areKept;
 
-  /** What is left to look at, of all stripes' handles. */
-  private Iterator<Handle> unnamed = Collections.emptyIterator();
+  /** The ids in the check-in's filter, until all are named. */
+  private long[] kept = NO_IDS;
 
-  /** Is 0 until the first slice. */
-  private int sliceHandles;
+  private int named;
 
   Resumption(NodeAssembly node, Membership owner, Window window) {
     this.node = node;
@@ -49,8 +46,8 @@ final class Resumption {
 
   void onConnectionLost() {
     areKept = false;
-    unnamed = Collections.emptyIterator();
-    sliceHandles = 0;
+    kept = NO_IDS;
+    named = 0;
   }
 
   void checkIn(ToStripe stripe) {
@@ -59,10 +56,15 @@ final class Resumption {
       return;
     }
     owner.limitCovers(0);
-    RunFilter copies = node.cache.handles.filterOf(id -> node.memberships.of(id) == owner);
-    if (copies.shrink()) {
-      stripe.keepUnnamed(owner.timeline.through(), copies);
+    kept = node.cache.handles.idsWhere(this::isOwn);
+    named = 0;
+    if (kept.length > 0) {
+      stripe.keepUnnamed(owner.timeline.through(), RunFilter.of(kept));
     }
+  }
+
+  private boolean isOwn(long id) {
+    return node.memberships.of(id) == owner;
   }
 
   private void nameAll(ToStripe stripe) {
@@ -85,24 +87,22 @@ final class Resumption {
 
   /** A copy that has come on this connection may be named too, which does no harm. */
   void nameSlice() {
-    if (sliceHandles == 0) {
-      unnamed = node.cache.list().iterator();
-    }
-    sliceHandles = Math.max(FIRST_SLICE_HANDLES, Math.min(MAX_SLICE_HANDLES, 2 * sliceHandles));
+    int from = named;
+    named += Math.min(kept.length - from, Math.min(MAX_SLICE_IDS, 1 + kept.length / LEAST_SLICES));
     node.copies.sendDrops(); // After the last slice, that of an unnamed copy would get no answer.
     KeptRuns runs = new KeptRuns(entries -> owner.link.send(stripe -> stripe.keep(entries)));
-    for (int left = sliceHandles;
-        left > 0 && runs.count() < MAX_SLICE_ENTRIES && unnamed.hasNext();
-        left--) {
-      Handle handle = unnamed.next();
-      if (node.memberships.of(handle.id()) == owner) {
+    KeptRuns.sortByRun(kept, from, named);
+    for (int i = from; i < named; i++) {
+      Handle handle = node.cache.peek(kept[i]);
+      if (handle != null && isOwn(kept[i])) {
         name(handle, runs);
       }
     }
     runs.flush();
-    boolean isAll = !unnamed.hasNext();
+    boolean isAll = named == kept.length;
     if (isAll) {
-      unnamed = Collections.emptyIterator();
+      kept = NO_IDS;
+      named = 0;
     }
     owner.link.send(stripe -> stripe.named(isAll));
   }
