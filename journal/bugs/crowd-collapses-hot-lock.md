@@ -7,6 +7,9 @@ The same happened when the batch for a call's new objects had no room, and while
 
 **Fix.** The thread waits for a place, in order. See [the decision](../decisions/waiting-for-a-place.md). It waits in the other two cases too, unless a stripe is down.
 
+The holder's executor also stood behind its node's own threads. It could pass them only from within the first 256, and left the queue whenever its calls grew stale. So beside a crowd that cannot ship, no call was served: none in 6 s in the simulator, against 162 sections in place.
+It now passes them in any turn that began after it had queued. That gave 1,464 calls and 79 sections in place.
+
 **Cost.** Two map entries for each call. One node has at most 2,048 open calls on one lock, which is the holder's largest window.
 
-**Test.** `CollapseTest.moreCallersThanANodeHasPlacesFor`.
+**Tests.** `CollapseTest.moreCallersThanANodeHasPlacesFor` and `aCrowdThatCannotShipDoesNotStarveThoseWhoCan`.

@@ -29,7 +29,9 @@ There were five causes: 4,096 open calls, a lull of over 50 or 200 ms, an outage
 | 40 nodes offer four times what the lock serves, and a move | From the lull to the move | 3.5 s | 0.2 s |
 | 40 nodes, an outage of four time limits | Hand-offs; the rate 3 s later | 31; 205 | 3; 507 |
 
-The simulator's hand-offs are cheap, so its rates hide most of a collapse. On real processes see the three bugs: [the crowd](../bugs/crowd-collapses-hot-lock.md), [the move](../bugs/move-queues-hot-locks.md) and [the outage](../bugs/long-outage-queues-callers.md).
+The simulator's hand-offs are cheap, so its rates hide most of a collapse. The three bugs are [the crowd](../bugs/crowd-collapses-hot-lock.md), [the move](../bugs/move-queues-hot-locks.md) and [the outage](../bugs/long-outage-queues-callers.md).
+
+On real processes, three nodes that were each offered 8,153 requests a second had served a burst of 15,000 more after 2 s. Before, the backlog never ended.
 
 ## What it costs
 

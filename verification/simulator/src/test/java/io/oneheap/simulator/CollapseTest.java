@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * On a slow network, something keeps the callers of a lock of stripe 0 from shipping. They must not
@@ -99,6 +100,84 @@ class CollapseTest {
 
     assertThat(rateFor(2 * SECOND)).isGreaterThan(rate * 2 / 3);
     assertThat(rush.handOffs - handOffs).isLessThanOrEqualTo(8);
+  }
+
+  /** Each section that runs in place moves both locks. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aCounterInsideEachSection(int stripes) {
+    begin(stripes, 4, 4, 10 * CALLS_A_SECOND);
+    rush.createCounter();
+    rush.buyersWithTickets = Integer.MAX_VALUE;
+    rush.inPlaceOneIn = 1;
+    rush.start();
+    int unshipped = rateFor(2 * SECOND);
+
+    rush.inPlaceOneIn = 4;
+    assertThat(rateFor(2 * SECOND)).isGreaterThan(unshipped * 2 / 3);
+    rush.inPlaceOneIn = 0;
+    sim.world.runFor(3 * SECOND);
+    int handOffs = rush.handOffs;
+
+    assertThat(rateFor(2 * SECOND)).isGreaterThan(unshipped);
+    assertThat(rush.handOffs).isEqualTo(handOffs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1", "3,1", "1,600"})
+  void anInnerLockThatAnotherNodeUses_behindABacklog(int stripes, int nested) {
+    int threads = 600;
+    begin(stripes, 3, threads / 3, 10 * CALLS_A_SECOND);
+    rush.createCounter();
+    rush.start();
+    sim.world.runFor(2 * SECOND);
+    int rate = rateFor(SECOND);
+    int steps = rush.stepsDone;
+    rush.buyersWithTickets = nested;
+    rush.useCounterElsewhere(20 * MILLISECOND);
+
+    assertThat(rateFor(6 * SECOND)).isGreaterThan(rate / 3);
+    assertThat(rush.stepsWithTickets / nested)
+        .isGreaterThanOrEqualTo((rush.stepsDone - steps) / threads * 2 / 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,400", "3,400", "1,1500"})
+  void bodiesThatTakeLongerThanTheirTimeLimit(int stripes, int bodyMillis) {
+    begin(stripes, 3, 16, 60);
+    rush.start();
+    sim.world.runFor(SECOND);
+    rush.bodyNanos = bodyMillis * MILLISECOND;
+    rush.limitNanos = 100 * MILLISECOND;
+    sim.world.runFor(3 * SECOND);
+    int sold = rush.stepsDone - rush.stepsTooLate;
+    sim.world.runFor(12 * rush.bodyNanos);
+
+    assertThat(rush.stepsDone - rush.stepsTooLate - sold).isGreaterThanOrEqualTo(9);
+    assertThat(rush.stepsTooLate).isGreaterThan(100);
+    rush.bodyNanos = MILLISECOND;
+    sim.world.runFor(3 * SECOND);
+    int late = rush.stepsTooLate;
+    assertThat(rateFor(2 * SECOND)).isGreaterThan(40);
+    assertThat(rush.stepsTooLate - late).as("refused, once bodies are quick").isLessThan(20);
+  }
+
+  /** Each node's queue is longer than the lock's turn there. */
+  @Test
+  void aCrowdThatCannotShipDoesNotStarveThoseWhoCan() {
+    begin(3, 3, 600, 10 * CALLS_A_SECOND);
+    rush.shippingOneIn = 10;
+    rush.start();
+    sim.world.runFor(3 * SECOND);
+    int shipped = rush.stepsOfShippers;
+    int inPlace = rush.stepsDone - shipped;
+    sim.world.runFor(6 * SECOND);
+    shipped = rush.stepsOfShippers - shipped;
+    inPlace = rush.stepsDone - rush.stepsOfShippers - inPlace;
+    sim.network.setDelay(MILLISECOND / 20, MILLISECOND / 10); // So that the crowd ends soon.
+
+    assertThat(shipped).isGreaterThan(inPlace / 9);
+    assertThat(inPlace).isGreaterThan(50);
   }
 
   private int rateFor(long nanos) {

@@ -265,8 +265,9 @@
  * the caller's node nor admit another thread, even after an {@code OutcomeUnknownException}.
  *
  * <p>A section never waits for another lock. If that is away or busy, the section is undone and set
- * aside for up to 150 ms, while the other calls go on. The holder keeps an inner write lock until
- * the run is saved.
+ * aside for up to 150 ms, while the other calls go on. The holder keeps the section's own lock
+ * meanwhile, and then runs it first, with all that lacked the same lock. If the wait is in vain,
+ * one of those runs in place. The holder keeps an inner write lock until the run is saved.
  *
  * <p>An offer waits as a delegated call does. On several stripes, one call's fault, such as an
  * expired caller, can decline a large run. So there it takes four declines to run in place, with

@@ -21,10 +21,12 @@ public final class Admission implements Request {
   /** How the strand's offer stands against its {@link Limit}. */
   public enum Offer {
     IN_TIME,
-    /** It is not made again if it is declined. */
+    /** It is taken back unless its body has begun, and is not made again. */
     LATE,
-    /** The stripe is to be told to decline it. */
-    OVERDUE
+    /** The stripe is to be told to decline it, unless its body is known to have begun. */
+    OVERDUE,
+    /** It has not run, because others have had its lock for the whole time. */
+    BUSY
   }
 
   public @Nullable Limit limit;

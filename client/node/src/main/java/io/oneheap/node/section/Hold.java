@@ -50,6 +50,10 @@ public final class Hold {
   /** For a lock that shipped bodies took: the last run that used it, once that has left. */
   public @Nullable Batch keptFor;
 
+  // When an executor took it over, and for how long its runs may then use it though others wait.
+  public long takenOverNanos;
+  public long turnNanos;
+
   // Where the section first published under an inner lock, and whether the stripe has been told.
   public @Nullable String splitAt;
   public boolean isPartlySaved;

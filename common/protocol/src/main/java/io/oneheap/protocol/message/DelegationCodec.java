@@ -32,6 +32,8 @@ public final class DelegationCodec {
   // Each of these has the tag of a message that goes the other way.
   private static final int TAKE_BACK = QUEUED;
   private static final int HAND_BACK = DECLINE;
+  private static final int KEEP_CALL = CLAIMED;
+  private static final int BEGUN = REPLY;
 
   private DelegationCodec() {}
 
@@ -66,6 +68,11 @@ public final class DelegationCodec {
     }
 
     @Override
+    default void keepCall(long caller, long number) {
+      begin(KEEP_CALL).writeFixed(caller).writeVar(number);
+    }
+
+    @Override
     default void confirmCalls(long through, long[] open) {
       Ids.writeAll(begin(CONFIRM_CALLS).writeVar(through), open);
     }
@@ -94,6 +101,7 @@ public final class DelegationCodec {
       case REPLY -> to.reply(in.readFixed(), in.readVar(), in.readVar(), in.readSized());
       case DECLINE -> to.decline(in.readFixed(), in.readVar());
       case TAKE_BACK -> to.takeBack(in.readVar());
+      case KEEP_CALL -> to.keepCall(in.readFixed(), in.readVar());
       case CONFIRM_CALLS -> to.confirmCalls(in.readVar(), Ids.readAll(in));
       case ASK_ANSWER -> to.askAnswer(in.readFixed(), in.readVar());
       case CONFIRM_FORMER_CALLS ->
@@ -123,6 +131,11 @@ public final class DelegationCodec {
     @Override
     default void handBack(long lock, long caller, long number) {
       begin(HAND_BACK).writeVar(lock).writeFixed(caller).writeVar(number);
+    }
+
+    @Override
+    default void begun(long number) {
+      begin(BEGUN).writeVar(number);
     }
 
     @Override
@@ -169,6 +182,7 @@ public final class DelegationCodec {
           to.serveShipped(
               Ids.read(in), in.readFixed(), in.readVar(), Shipment.read(in), in.readSized());
       case HAND_BACK -> to.handBack(Ids.read(in), in.readFixed(), in.readVar());
+      case BEGUN -> to.begun(in.readVar());
       case QUEUED -> to.queued(in.readVar());
       case REST -> to.rest(Ids.read(in), in.readVar());
       case ANSWERED -> to.answered(in.readVar(), in.readVar(), in.readSized());

@@ -45,6 +45,9 @@ public final class DelegationMessages {
      */
     void takeBack(long number);
 
+    /** Answers a {@link ToNode#handBack} that has come too late. */
+    void keepCall(long caller, long number);
+
     /**
      * Says that the node has the answer to each of its calls up to a number, except {@code open}.
      */
@@ -70,6 +73,9 @@ public final class DelegationMessages {
 
     /** Passes on a {@link ToStripe#takeBack} to the node that was asked to serve the call. */
     void handBack(long lock, long caller, long number);
+
+    /** Passes on a {@link ToStripe#keepCall} to the caller. */
+    void begun(long number);
 
     /** Declines an offer that no node has seen. The node is now queued for the lock. */
     void queued(long number);

@@ -70,7 +70,7 @@
  *     <td>The holder
  * <tr><td>After 1 s in a line that has had no answer for that long
  *     <td>The stripe
- * <tr><td>If its caller takes it back before its body has begun, from level 4
+ * <tr><td>If its caller takes it back before its body has begun: for a move, or at its time limit. From level 4
  *     <td>Whichever has it
  * </table>
  *
@@ -142,7 +142,7 @@
  *     <td>A lock that is offered four times what it can serve stays fast and fair, and recovers
  *         from faults
  * <tr><td>{@code CollapseTest}
- *     <td>No crowd, move or long outage sends a hot lock from node to node
+ *     <td>No crowd, move, long outage, inner lock or time limit collapses a hot lock
  * <tr><td>{@code ./oneheap chaos}
  *     <td>Delegated deposits, mixed with plain ones, keep every promise
  * </table>

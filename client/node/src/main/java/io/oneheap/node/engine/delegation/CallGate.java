@@ -92,6 +92,11 @@ public final class CallGate {
     return isAdmitted;
   }
 
+  /** Returns whether the strand has been waiting for other callers of its lock. */
+  boolean isBehindCrowd(Strand strand) {
+    return strand.waiter.awaitsPlace && !memberships.holdsCalls;
+  }
+
   /** Has the strand wait a little for something that will not wake it. */
   void waitForTick(Strand strand) {
     checks.finish(strand, false);

@@ -27,7 +27,7 @@ final class Confirmations {
   private record Former(Membership owner, long incarnation, long expiredNanos) {}
 
   private final Memberships memberships;
-  private final Long2ObjectMap<Calls.Call> open;
+  private final Long2ObjectMap<Call> open;
   private final LongSupplier clock;
   private final List<Printing> printing = new ArrayList<>();
   private final List<Former> formers = new ArrayList<>();
@@ -40,7 +40,7 @@ final class Confirmations {
   private long dueNanos;
 
   /** {@code open} is a view of the calls that have no answer yet, by number. */
-  Confirmations(Memberships memberships, Long2ObjectMap<Calls.Call> open, LongSupplier clock) {
+  Confirmations(Memberships memberships, Long2ObjectMap<Call> open, LongSupplier clock) {
     this.memberships = memberships;
     this.open = open;
     this.clock = clock;

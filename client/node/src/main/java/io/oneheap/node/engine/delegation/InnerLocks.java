@@ -95,8 +95,11 @@ public final class InnerLocks {
   }
 
   /** A lock from an earlier run must go once it is wanted, or it would be kept for good. */
-  private static boolean reuse(Hold hold) {
-    boolean free = hold.keptFor == null || (!hold.lock.isRecalled() && hold.lock.next() == null);
+  private boolean reuse(Hold hold) {
+    boolean free =
+        hold.keptFor == null
+            || (!hold.lock.isRecalled() && hold.lock.next() == null)
+            || (hold.turnNanos > 0 && clock.getAsLong() - hold.takenOverNanos < hold.turnNanos);
     if (free) {
       hold.keptFor = null;
     }
@@ -129,12 +132,17 @@ public final class InnerLocks {
     return hold.mode == Mode.READ && !strand.owesWritesTo(hold);
   }
 
-  /** Takes over the lock that was got for a call while it was set aside. */
-  void takeOver(Strand strand, Strand fetcher) {
+  /**
+   * Takes over the lock that was got for a call while it was set aside. Later runs may use it for
+   * as long as it took to get, so that a backlog does not pay that for each short run.
+   */
+  void takeOver(Strand strand, Strand fetcher, long setAsideNanos) {
     if (fetcher.holds.count() > 0) {
       Hold hold = fetcher.holds.all().get(0);
       if (strand.holds.on(hold.lock.handle) == null) {
         locks.handOver(fetcher, hold, strand);
+        hold.takenOverNanos = clock.getAsLong();
+        hold.turnNanos = hold.takenOverNanos - setAsideNanos;
       } else {
         locks.exit(fetcher, hold);
       }

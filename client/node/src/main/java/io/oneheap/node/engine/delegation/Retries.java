@@ -44,7 +44,7 @@ final class Retries {
     servedLately.putAndMoveToLast(lock.id(), ticks);
   }
 
-  boolean makesAgain(Strand strand, Calls.Call call) {
+  boolean makesAgain(Strand strand, Call call) {
     if (call.isQueued) {
       return false;
     } else if (hasOnlyWaited(strand, call)) {
@@ -63,7 +63,7 @@ final class Retries {
     return declines < STRIPED_MAX_DECLINES;
   }
 
-  private boolean hasOnlyWaited(Strand strand, Calls.Call call) {
+  private boolean hasOnlyWaited(Strand strand, Call call) {
     boolean isBlameless =
         call.outlivedConnection
             || call.fate.stamp == Answers.ONLY_WAITED

@@ -142,7 +142,9 @@ public final class Run {
         break;
       }
       ServedCall call = calls.get(position);
-      if (begin(call, nowNanos)) {
+      if (!call.begin()) {
+        position++;
+      } else if (begin(call, nowNanos)) {
         return call.arguments;
       }
       undo();

@@ -73,7 +73,7 @@ public final class RunBatches {
     try {
       checks.throwIfFailed(strand);
       if (call.fetcher != null) {
-        innerLocks.takeOver(strand, call.fetcher);
+        innerLocks.takeOver(strand, call.fetcher, call.setAsideNanos);
         strand.drafts.forgetLast();
         call.fetcher = null;
       }

@@ -43,11 +43,13 @@ final class ServedCall {
 
   boolean wasReady;
 
-  /** Whether its caller has asked for it back while a worker had it. */
-  boolean isWantedBack;
+  // Guarded by this: the core may take a call back while a worker is about to begin it.
+  private boolean hasBegun;
+  private boolean isTakenBack;
 
   int timesLackedLock;
   int timesLackedCopy;
+  long setAsideNanos;
 
   /** Whether it has been among the {@link DoubtfulCalls}. */
   boolean wasDoubted;
@@ -81,6 +83,22 @@ final class ServedCall {
     this.arrivedNanos = arrivedNanos;
     this.arrivedThrough = membership.timeline.through();
     this.stripes = membership.bit();
+  }
+
+  /** Returns false if it has been taken back, and must not run. */
+  synchronized boolean begin() {
+    hasBegun = !isTakenBack;
+    return hasBegun;
+  }
+
+  /** Returns false if it has begun. */
+  synchronized boolean takeBack() {
+    isTakenBack = !hasBegun;
+    return isTakenBack;
+  }
+
+  synchronized boolean isTakenBack() {
+    return isTakenBack;
   }
 
   boolean is(long itsCaller, long itsNumber) {
