@@ -70,6 +70,26 @@ final class BodyLocks {
     return true;
   }
 
+  /** Waits for a write lock, and keeps its place in the queue while it looks for a way out. */
+  static boolean acquireUnless(
+      CoreRunner runner, Strand strand, Handle lock, BooleanSupplier isNeedless) {
+    NodeCore core = runner.core();
+    Supplier<@Nullable Boolean> attempt =
+        () -> core.acquire(strand, lock, Mode.WRITE) ? true : null;
+    boolean waits = true;
+    while (waits && runner.blockFor(attempt, strand, GLANCE_NANOS) == null) {
+      waits = false;
+      try {
+        waits = !isNeedless.getAsBoolean();
+      } finally {
+        if (!waits) {
+          runner.run(() -> core.cancel(strand, lock));
+        }
+      }
+    }
+    return waits;
+  }
+
   /** Waits for a lock until the time has passed, or the strand must give way to a body. */
   static boolean acquireOrGiveWay(
       CoreRunner runner, Strand strand, Handle lock, Mode mode, long limitNanos)

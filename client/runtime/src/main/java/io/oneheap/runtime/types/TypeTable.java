@@ -37,10 +37,26 @@ public final class TypeTable {
     this.bucket = node.handle(Ids.TYPE_TABLE);
   }
 
-  /** Adds whatever the table lacks of this type and these fields. */
+  /**
+   * Adds whatever the table lacks of this type and these fields. Nodes that first use a class at
+   * once all find it missing. So each leaves the lock's queue when it sees that another has added
+   * it, which needs no lock, since nothing is ever removed.
+   */
   public Registration register(String name, List<Field> fields) {
-    Registration known = locked(Mode.READ, strand -> find(strand, name, fields));
-    return known != null ? known : requireNonNull(locked(Mode.WRITE, s -> add(s, name, fields)));
+    Function<Strand, @Nullable Registration> finding = strand -> find(strand, name, fields);
+    Registration known = locked(Mode.READ, finding);
+    if (known != null) {
+      return known;
+    }
+    Strand strand = node.newStrand();
+    if (!node.acquireUnless(strand, bucket, () -> finding.apply(node.newStrand()) != null)) {
+      return requireNonNull(finding.apply(node.newStrand()));
+    }
+    try {
+      return requireNonNull(add(strand, name, fields));
+    } finally {
+      node.release(strand, bucket);
+    }
   }
 
   /** The fields of one type, for a caller that asks often. */

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.boot;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,8 +9,13 @@ import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.engine.core.NodeSettings;
+import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Patience;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.TypeTableFormat;
 import io.oneheap.protocol.TypeTableFormat.Field;
 import io.oneheap.runtime.collections.CollectionHooks;
 import io.oneheap.runtime.jvm.Packages;
@@ -32,6 +38,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -186,6 +194,42 @@ class RuntimeTest {
     assertThatThrownBy(() -> types.register("shop.Ticket", List.of(new Field("seat", "long"))))
         .isInstanceOf(UnshareableException.class)
         .hasMessageContaining("shop.Ticket.seat");
+  }
+
+  /** Otherwise the table's lock would visit every node that first uses a class at one time. */
+  @Test
+  void aNodeStopsWaitingToAddATypeThatAnotherHasAdded() throws Exception {
+    try (Node other = join()) {
+      Handle table = other.handle(Ids.TYPE_TABLE);
+      Strand reader = other.newStrand();
+      other.acquire(reader, table, Mode.READ);
+      int unused = 1;
+      while (TypeTableFormat.nameSlot(unused) < other.read(reader, table).length()) {
+        unused++;
+      }
+      CompletableFuture<TypeTable.Registration> adding =
+          CompletableFuture.supplyAsync(
+              () -> JoinedHeap.get().types().register("shop.Voucher", List.of()));
+      while (!requireNonNull(table.lock).isRecalled()) {
+        Thread.sleep(1);
+      }
+
+      // The reader keeps the table's own lock from everyone, so this takes another.
+      Strand writer = other.newStrand();
+      Handle lock = other.handle(Ids.bucket(Ids.of(77, 0)));
+      other.acquire(writer, lock, Mode.WRITE);
+      other.set(
+          writer, table, TypeTableFormat.fieldsSlot(unused), TypeTableFormat.encode(List.of()));
+      other.set(writer, table, TypeTableFormat.nameSlot(unused), "shop.Voucher");
+      other.set(writer, table, TypeTableFormat.ownerSlot(unused), other.handle(Ids.TYPES));
+      other.release(writer, lock);
+
+      try {
+        assertThat(adding.get(LIMIT.toSeconds(), TimeUnit.SECONDS).type()).isEqualTo(unused);
+      } finally {
+        other.release(reader, table);
+      }
+    }
   }
 
   /** A heap may hold these names: the first for any such set, the second in an array's type. */
