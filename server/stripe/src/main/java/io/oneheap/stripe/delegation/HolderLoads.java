@@ -22,13 +22,15 @@ final class HolderLoads {
 
   /**
    * Counts an offer on a hot lock, unless that lock had better move to the caller. It moves only if
-   * its new holder would then be clearly less busy than its old one is.
+   * its new holder would then be clearly less busy than its old one is. A new holder is slow at
+   * first, so a node's busiest lock stays, and its others go.
    */
   boolean staysWith(int holder, int caller, int offersPerSecond) {
     int load = lastCalls.get(holder);
     boolean moves =
         secondsToWait == 0
             && load >= LIGHT_CALLS
+            && offersPerSecond <= load / 2
             && lastCalls.get(caller) + offersPerSecond < load - load / 4;
     if (moves) {
       secondsToWait = 2;

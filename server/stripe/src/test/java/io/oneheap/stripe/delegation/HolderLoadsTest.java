@@ -36,6 +36,16 @@ class HolderLoadsTest {
   }
 
   @Test
+  void ofTwoLocksTheBusierStaysWithItsWarmHolder() {
+    int[] holders = new int[2];
+
+    run(10, new int[] {1400, 700}, holders);
+
+    assertThat(holders[0]).isZero();
+    assertThat(moves).isOne();
+  }
+
+  @Test
   void aLightLoadStays() {
     run(10, new int[] {50, 50, 50}, new int[3]);
 
