@@ -62,6 +62,7 @@ class CallRaceScenariosTest extends StripesStory {
     Adder holder = heatTheLockOnB(caller);
     new Adder(join("e")).lock(RIVALS).set(50).unlock(RIVALS).finish(); // Its copy is now stale.
     aWhile();
+    holder.readCounter().finish(); // So the first body misses nothing, and stays the first.
     caller.lock(OWN).call(GET);
     aWhile();
     rival.lock(RIVALS).call(100).unlock(RIVALS);

@@ -2,6 +2,7 @@ package io.oneheap.simulator;
 
 import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -460,6 +461,7 @@ class ShippingScenariosTest extends Story {
     final List<Object> seen = new ArrayList<>();
 
     private final SimulatedNode home;
+    private @Nullable Run serving;
 
     Booker(SimulatedNode node) {
       super(sim, node, sim.tills);
@@ -557,7 +559,6 @@ class ShippingScenariosTest extends Story {
 
     private void body(Strand runner, String section, @Nullable Handle session) {
       Handle hot = home.handle(HOT);
-      bodiesRun++;
       steps.add(() -> core.acquire(runner, hot, Mode.WRITE));
       read(
           runner,
@@ -570,6 +571,7 @@ class ShippingScenariosTest extends Story {
             }
           });
       steps.add(() -> core.release(runner, hot));
+      run(() -> bodiesRun++);
     }
 
     void serve(@Nullable Run ended) {
@@ -577,6 +579,7 @@ class ShippingScenariosTest extends Story {
     }
 
     private void serveAll(Run run) {
+      serving = run;
       Object[] parcel = run.next();
       if (parcel == null) {
         serve(run);
@@ -594,7 +597,10 @@ class ShippingScenariosTest extends Story {
 
     @Override
     public void failed(HeapException failure, long sinceNanos) {
-      throw failure;
+      if (!undoIfSteppedAside(serving)) {
+        throw failure;
+      }
+      serveAll(requireNonNull(serving));
     }
   }
 }

@@ -238,7 +238,8 @@
  * <tr><td>Copies
  *     <td>The stripe sends the likely objects along. The caller learns their types from what a
  *         holder has had to fetch. The holder drops them 0.1 s later, unless calls that old still
- *         wait
+ *         wait. A body that misses a copy is undone, and runs again when that has come, so that
+ *         other calls go on meanwhile. After four such tries, or 5 ms into one, it waits where it is
  * <tr><td>Run
  *     <td>The holder checks the drafts for lost updates, lays them beneath the section, and saves
  *         both in a run

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * the thread that runs it uses this.
  */
 public final class ShippedBody {
+  /** No more of a body's work is thrown away to spare others a round trip. */
+  private static final long REPEATED_NANOS = 5_000_000;
+
   public final long startNanos;
 
   /** The objects that it had to wait for. */
@@ -27,6 +30,9 @@ public final class ShippedBody {
   public @Nullable Handle missing;
 
   public Mode missingMode = Mode.NONE;
+
+  /** Set if other calls could run while it waits for a copy. */
+  public boolean hasCompany;
 
   /** Prints its lines on this node, should its caller be gone. */
   public @Nullable Runnable lines;
@@ -46,6 +52,11 @@ public final class ShippedBody {
     this.hotLock = hotLock;
     this.callersLocks = callersLocks;
     this.startNanos = startNanos;
+  }
+
+  /** Returns whether it had better run again later than wait for a copy now. */
+  public boolean mayStepAside(long nowNanos) {
+    return hasCompany && nowNanos - startNanos <= REPEATED_NANOS;
   }
 
   public void lacks(Handle lockOrCopy, Mode mode, String cause) {

@@ -213,6 +213,10 @@ public final class Stalls {
     return hasLasted(sinceNanos) && hasLasted(memberships.firstLeaseEndNanos(stripes));
   }
 
+  public long nowNanos() {
+    return clock.getAsLong();
+  }
+
   /** Returns whether the time limit has passed since then, in an outage or not. */
   public boolean hasLasted(long sinceNanos) {
     return clock.getAsLong() - sinceNanos >= limitNanos;

@@ -102,6 +102,9 @@ public final class Cashier extends TillWorker {
 
   @Override
   public void failed(HeapException failure, long sinceNanos) {
+    if (undoIfSteppedAside(run)) {
+      cluster.trace.note(node, "body steps aside");
+    }
     Objects.requireNonNull(run).undo();
     start();
   }

@@ -58,6 +58,9 @@ public final class Run {
   /** Whether a run has lately conflicted, so that each call is checked by itself first. */
   boolean isWary;
 
+  /** Whether a body that waited would hold up other calls. */
+  boolean hasCompany;
+
   private final Strand strand;
   private final Handle lock;
   private final List<ServedCall> calls;
@@ -165,10 +168,15 @@ public final class Run {
     strand.askedAboutOtherLock = false;
     Shipment shipment = call.shipment;
     if (shipment != null) {
-      strand.shipped = new ShippedBody(lock, shipment.locks(), nowNanos);
+      ShippedBody body = new ShippedBody(lock, shipment.locks(), nowNanos);
+      strand.shipped = body;
+      if (!call.fetched.isEmpty()) {
+        body.fetched.addAll(call.fetched);
+      }
       if (shipment.drafts().hasRemaining() || call.fetcher != null) {
         core.execute(() -> batches.prepare(strand, call));
       }
+      body.hasCompany = hasCompany && CallQueue.mayAwaitAgain(call);
     }
     reads.clear();
     strand.reads.reportTo(call.goesOn || !call.origin.unsaved().isEmpty() ? reads : null);

@@ -38,6 +38,9 @@ final class ServedCall {
   /** What it is likely to read on other stripes, and has yet to get. */
   List<Handle> lacking = List.of();
 
+  /** What its earlier tries have had to fetch. Its caller learns to name such objects. */
+  List<Handle> fetched = List.of();
+
   /** Its number in its executor's queue. */
   long place;
 
