@@ -66,7 +66,12 @@
 - **Cost:** a heap whose load is never light keeps its actives where failovers have put them, one to a machine.
 - **Tests:** `LayoutTest.aBusyActiveThatHasItsMachineToItselfHandsBackOnlyOnceTheLoadIsLight` and `aBusyActiveThatSharesItsMachineWithAnotherHandsBack`.
 
-## Starved hosts (open)
+## Starved hosts
 
 - **Showed:** in [30 minutes on overloaded hosts](../measurements/half-an-hour-at-the-peak.md), eight stripes changed their actives 31 times. Each active was starved or had a slow disk, but many successors fared no better.
-- **Cause, inferred:** a host withholds more from a busy machine than from an idle one, so a mirror looks well until it has the load. There is no test.
+  A later run of 200 nodes at the peak had three hand-overs in 17 minutes, each after answers that were 14 to 24 ms late. Each cost 9 to 14 s.
+- **Cause:** the active bore 2 s of lateness at any size, while a switchover's stall grows with the grants. It is inferred that a host withholds more from a busy machine than from an idle one, so that a mirror looks well until it has the load.
+- **Fix:** every reason to hand over now also waits until the delay has cost callers as much as a switchover would, or for a minute. That is the remedy which was turned down above. Its stall is now estimated from the grants, so a small heap keeps its 2 s.
+- **Cost:** a large heap bears a sick active for longer: with a million grants on the stripe, 16 s at a delay of 100 ms, and a minute at 25 ms or less. One that falls silent is replaced as soon as before.
+- **Left:** a host that starves whichever server is active for over a minute still moves the role once in each such spell. The estimate of 1.25 s for a million grants is from one run at that size.
+- **Test:** `SlowActiveTest.withAMillionGrantsShortSpellsMoveNothingButALastingOneDoes`.

@@ -40,7 +40,7 @@ In one sample, the actives' main threads ran for 59 to 72% of the time, their ba
 
 - A node that falls behind keeps its own queue, and one machine carries 4% of the load. That alone would explain the p99, but not the five phases whose median was over 0.8 s.
 - **Actives handed over 31 times.** In 26 of those, the host had withheld 37% or more of that machine in the seconds before. In the other five its disk was several times slower than the mirrors'.
-  So each had a cause. But many successors were soon starved too, and a burst of moves came with the two worst phases. Whether those moves paid [is doubtful](../bugs/active-changes-with-no-fault.md#starved-hosts-open).
+  So each had a cause. But many successors were soon starved too, and a burst of moves came with the two worst phases. Whether those moves paid [is doubtful](../bugs/active-changes-with-no-fault.md#starved-hosts).
 - Eight more moved while the data was loaded, six of them for a slow disk. **None moved in the audit,** where all eight had last time. That audit took 6 minutes, against 2.3.
 - **The stores were level,** through all those changes of active. The mean store's peaks were 4,901, 5,088, 5,240, 4,925, 5,157, 5,036, 5,156, 4,877, 4,796, 4,833, 4,813, 4,945, 5,031, 4,906, 4,821, 4,803 and 4,845 MiB, of 6,144.
 

@@ -50,6 +50,7 @@ public final class SlowActiveDetector {
 
   private final Timing timing;
   private final AverageDelay disk;
+  private final SwitchoverPrice price = new SwitchoverPrice();
   private long measuredAtNanos;
   private long tickedAtNanos;
 
@@ -139,6 +140,7 @@ public final class SlowActiveDetector {
     promptForNanos = 0;
     isOnTrial = false;
     futileNanos = 0;
+    price.forget();
   }
 
   /** Judges the tick just measured, and returns why the active should hand over, if it should. */
@@ -179,7 +181,15 @@ public final class SlowActiveDetector {
         within(HAND_OVER_NANOS, complaintsForNanos + (lossy ? elapsedNanos : -elapsedNanos));
     isSuspect = slowForNanos > (isSuspect ? 0 : SUSPECT_NANOS) && slowForNanos < patienceNanos;
     hasLasted = slowForNanos >= (hasLasted ? 1 : patienceNanos);
-    if (isRenewed(delayNanos) && slow && hasLasted) {
+    if (slow || lossy) {
+      price.bear(elapsedNanos, Math.max(delayNanos, PLAINLY_SLOW_NANOS), workload.grants());
+    } else {
+      price.forgive(elapsedNanos, PLAINLY_SLOW_NANOS, workload.grants());
+    }
+    boolean isRenewed = isRenewed(delayNanos);
+    if (!price.isPaid()) {
+      return null;
+    } else if (isRenewed && slow && hasLasted) {
       // A starved process hears of its writes late too, while a slow disk delays no answer.
       String reason =
           lateNanos >= Math.max(SLOW_NANOS, disk.nanos() / TIMES_SLOWER)

@@ -14,6 +14,7 @@ public final class Workload {
   private final Rate batches = new Rate(2_000);
   private final Rate bytes = new Rate(4 << 20);
   private long advancedAtNanos;
+  private long grants;
   private boolean saturated;
   private boolean nodesComplain;
   private boolean sharesMachine;
@@ -33,6 +34,15 @@ public final class Workload {
   public void setComplaints(int complaining, int nodes) {
     int enough = Math.max(nodes > 1 ? 2 : 1, nodes / COMPLAINING_SHARE);
     nodesComplain = complaining >= enough;
+  }
+
+  /** Says how many grants the nodes would have to claim from a successor. */
+  public void setGrants(long count) {
+    grants = count;
+  }
+
+  long grants() {
+    return grants;
   }
 
   /** Says whether another stripe's active is on this server's machine. */

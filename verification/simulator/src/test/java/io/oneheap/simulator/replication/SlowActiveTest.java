@@ -93,6 +93,17 @@ class SlowActiveTest extends Story {
     assertThat(awaitSuccessorOf(a)).isLessThan(3 * SECOND);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"DISK", "DELAY"})
+  void withAMillionGrantsShortSpellsMoveNothingButALastingOneDoes(Fault fault) {
+    a.replica().workload().setGrants(1_000_000);
+    inflict(fault, a);
+    assertViewLasts(10 * SECOND);
+
+    world.runFor(55 * SECOND);
+    assertThat(a.isActive()).isFalse();
+  }
+
   @Test
   void aNewActiveIsJudgedOnlyByItsTimeInTheRole() {
     stripe.maxAppendsPerTick = 0;
