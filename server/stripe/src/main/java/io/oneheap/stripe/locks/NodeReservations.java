@@ -28,6 +28,9 @@ final class NodeReservations {
 
   Stage stage = Stage.UNDECLARED;
 
+  /** Whether it has joined in this view, and since the last doubt. */
+  boolean isNew;
+
   /** As it was last logged. */
   Blanket blanket;
 
