@@ -18,8 +18,8 @@
  *     <td>While it takes over about 250 such free locks a second. It then waits for no entry, but
  *         holds up all of that kind if it is missing
  * <tr><td>It is listed for everything
- *     <td>From its joining until its welcome. Also for 1 to 2 s after its check-in if the list was
- *         in <i>doubt</i>, and about 5 s more for a million grants
+ *     <td>For 1 to 2 s after it joins. Also after its check-in if the list was in <i>doubt</i>,
+ *         which takes about 5 s more for a million grants
  * </table>
  *
  * <p>The list is in doubt when the level rises, when a lone server starts, and after a vote that

@@ -28,9 +28,6 @@ final class NodeReservations {
 
   Stage stage = Stage.UNDECLARED;
 
-  /** Whether it has joined in this view, and since the last doubt. */
-  boolean isNew;
-
   /** As it was last logged. */
   Blanket blanket;
 

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * <p>Three things keep that from delaying grants. A node is listed as it joins a queue, while the
  * holder is being recalled. It is struck off only when it has not used the lock for a whole period,
  * so nodes that take turns are listed once. And one that takes many free locks gets a {@link
- * Blanket}.
+ * Blanket}, as does one that has just joined.
  */
 public final class Reservations {
   private static final Logger LOG = LoggerFactory.getLogger(Reservations.class);
@@ -165,23 +165,10 @@ public final class Reservations {
     }
   }
 
-  /** The node has joined in this view. It may hold anything until it is welcomed. */
-  public void joined(NodeLocks node) {
-    node.reservations.isNew = true;
-  }
-
-  /** The node is welcomed, so this view knows all its grants. A new one's are listed at once. */
+  /** The node is welcomed, so this view knows all its grants. */
   void declared(NodeLocks node) {
-    NodeReservations own = node.reservations;
-    if (own.stage == Stage.UNDECLARED) {
-      own.stage = Stage.DECLARED;
-      if (own.isNew && isOn()) {
-        beginReview(node);
-        relistSome(node);
-        if (own.due.isEmpty()) {
-          changeBlanket(node, Blanket.NONE);
-        }
-      }
+    if (node.reservations.stage == Stage.UNDECLARED) {
+      node.reservations.stage = Stage.DECLARED;
     }
   }
 
@@ -196,7 +183,6 @@ public final class Reservations {
       node.reservations.stage = Stage.UNDECLARED;
       node.reservations.blanket = Blanket.ALL;
       node.reservations.due.clear();
-      node.reservations.isNew = false;
     }
   }
 
@@ -322,17 +308,12 @@ public final class Reservations {
     if (hasAllEntries) {
       changeBlanket(node, needed);
     } else if (own.stage == Stage.DECLARED && reviewDebt < REVIEWED_PER_TICK) {
-      beginReview(node);
+      own.stage = Stage.LISTED;
+      own.due.addElements(own.due.size(), node.grants.ids());
+      own.due.addAll(own.unsaved.keySet());
+      of(node).addLocksTo(own.due);
+      reviewDebt += own.due.size();
     }
-  }
-
-  private void beginReview(NodeLocks node) {
-    NodeReservations own = node.reservations;
-    own.stage = Stage.LISTED;
-    own.due.addElements(own.due.size(), node.grants.ids());
-    own.due.addAll(own.unsaved.keySet());
-    of(node).addLocksTo(own.due);
-    reviewDebt += own.due.size();
   }
 
   /** Each batch that a return rode behind is already in the log, so a strike follows it. */
