@@ -1,4 +1,4 @@
-# A healthy active gave up its role (open on starved hosts)
+# A healthy active gave up its role
 
 **Found** by a model, in the run at [the customer's size](../measurements/customers-size.md), whose hosts withheld processor time. Each change stalled callers for up to 2 s.
 
