@@ -9,6 +9,7 @@ import io.oneheap.protocol.operator.Request;
 import io.oneheap.stripe.memory.MemoryDirectory;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the list of holders lets a new active do before nodes {@code b} and {@code c} are in. */
 class KnownGrantsTest {
@@ -21,6 +22,17 @@ class KnownGrantsTest {
   private final TestNode a = stripe.node();
   private final TestNode b = stripe.node();
   private final TestNode c = stripe.node();
+
+  @Test
+  @ExpectedToFail(value = "missing-node-holds-all-locks", withExceptions = AssertionError.class)
+  void aMissingNodeThatHadJustJoinedHoldsUpNoFreeLock() {
+    stripe.pass(SETTLED_MILLIS);
+    stripe.node();
+    stripe.pass(100);
+    failOver();
+
+    a.take(1, WRITE);
+  }
 
   @Test
   void aMissingReaderHoldsUpOnlyWriters() {
