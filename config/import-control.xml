@@ -164,7 +164,7 @@
       <allow pkg="io\.oneheap\.runtime\.(spi|sharing|monitors|coordination|stored)" regex="true"/>
     </subpackage>
     <subpackage name="cache">
-      <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|calls|shipping|collections|coordination|stored|cache)" regex="true"/>
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|fields|shipping|collections|coordination|stored|cache)" regex="true"/>
     </subpackage>
     <subpackage name="executor">
       <allow pkg="io\.oneheap\.runtime\.(jvm|types|sharing|monitors|fields|shipping|collections|coordination|stored|executor)" regex="true"/>

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@linkplain Heap#cache cache} as a framework uses it, for results that can be worked out again.
- * So one that this node cannot read is a miss, and a body of {@link Heap#atomically} locks no key
- * before its end. Not for programs.
+ * So one that another version of its classes has made is a miss, and a body of {@link
+ * Heap#atomically} locks no key before its end. Not for programs.
  */
 public interface ResultCache {
   /** The map that {@link Heap#cache} returns is one. */

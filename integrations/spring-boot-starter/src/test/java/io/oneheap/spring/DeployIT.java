@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -57,6 +58,92 @@ class DeployIT {
         }
       }
       """;
+
+  /** A release gives the fields of a quote, their values, the class of a stop, and the tiers. */
+  private static final String QUOTES =
+      """
+      package com.example.trips;
+
+      import java.util.*;
+      import java.util.concurrent.atomic.AtomicInteger;
+      import org.springframework.cache.*;
+      import org.springframework.cache.annotation.EnableCaching;
+      import org.springframework.web.bind.annotation.*;
+
+      @RestController
+      @EnableCaching
+      class Fares {
+        record Quote(%1$s) {}
+        record %3$s(String name) {}
+        enum Tier { PLAIN, %4$s }
+        record Same(Tier tier, List<String> notes) {}
+
+        static final AtomicInteger LOADS = new AtomicInteger();
+        @org.springframework.beans.factory.annotation.Autowired CacheManager caches;
+
+        static Object load(String what) {
+          LOADS.incrementAndGet();
+          return switch (what) {
+            case "quote" -> new Quote(%2$s);
+            case "quotes" -> Map.of("York", new ArrayList<>(List.of(new Quote(%2$s))));
+            case "stops" -> new ArrayList<>(List.of(new %3$s("York")));
+            case "tier" -> new Same(Tier.%4$s, null);
+            default -> new Same(Tier.PLAIN, new ArrayList<>(List.of("quiet")));
+          };
+        }
+
+        @GetMapping("/cached")
+        @SuppressWarnings("unchecked")
+        String cached(String what, String key, String how) {
+          Cache cache = caches.getCache("quotes");
+          if ("bare".equals(how)) { // As an earlier agent stores it, with no shape.
+            ((Map<Object, Object>) cache.getNativeCache()).put(what + key, load(what));
+          }
+          return "" + cache.get(what + key, () ->
+              "nested".equals(how) ? cache.get("inner" + what, () -> load(what)) : load(what));
+        }
+
+        @GetMapping("/quoteLoads")
+        int loads() { return LOADS.get(); }
+      }
+      """;
+
+  @Test
+  void aCachedResultOfAnotherShapeIsAMiss_andOfTheSameAHit(@TempDir Path directory)
+      throws IOException {
+    String before = QUOTES.formatted("int fare", "40", "Stop", "GOLD");
+    String after = QUOTES.formatted("int fare, int fee", "40, 5", "Station", "FIRST");
+    Map<String, List<String>> shown =
+        Map.of(
+            "quote", List.of("Quote[fare=40]", "Quote[fare=40, fee=5]"),
+            "quotes", List.of("Quote[fare=40]", "Quote[fare=40, fee=5]"),
+            "stops", List.of("Stop[name=York]", "Station[name=York]"),
+            "tier", List.of("GOLD", "FIRST"));
+    try (LocalCluster servers =
+            LocalCluster.start(directory.resolve("heap"), SiteNode.SERVERS.withSize(1));
+        SiteNode old = launch(servers, directory.resolve("old"), before);
+        SiteNode next = launch(servers, directory.resolve("next"), after)) {
+      old.awaitServing();
+      next.awaitServing();
+      for (String how : List.of("plain", "bare", "nested")) {
+        String first = "/cached?how=%s&key=%1$s&what=".formatted(how);
+        String later = "/cached?key=%s&what=".formatted(how);
+        shown.forEach(
+            (what, pages) -> {
+              assertThat(old.get(first + what)).contains(pages.get(0));
+              assertThat(next.get(later + what)).as(how).contains(pages.get(1));
+              long loads = next.number("/quoteLoads");
+              assertThat(next.get(later + what)).contains(pages.get(1));
+              assertThat(next.number("/quoteLoads")).isEqualTo(loads);
+              assertThat(old.get(later + what)).as(how).contains(pages.get(0));
+            });
+
+        long loads = next.number("/quoteLoads");
+        assertThat(old.get(first + "same")).isEqualTo(next.get(later + "same"));
+        assertThat(next.number("/quoteLoads")).as(how).isEqualTo(loads);
+      }
+    }
+  }
 
   @Test
   void aPartOfACopyThatAnOldNodeSharesKeepsItsNewFields(@TempDir Path directory)

@@ -11,7 +11,16 @@ public final class Cached<V> {
   /** Tells apart a framework's keys that are stored alike. Null suits them all. */
   private final @Nullable String variant;
 
-  public Cached(V value, long writtenNanos, long expiresNanos, @Nullable String variant) {
+  /** The writer's version of the classes of a framework's result. Null if that is not known. */
+  private final @Nullable String shape;
+
+  public Cached(
+      V value,
+      long writtenNanos,
+      long expiresNanos,
+      @Nullable String variant,
+      @Nullable String shape) {
+    this.shape = shape;
     this.variant = variant;
     this.value = value;
     this.writtenNanos = writtenNanos;
@@ -21,7 +30,7 @@ public final class Cached<V> {
   /** Returns an entry that is absent for every read, and holds the place of a result to come. */
   @SuppressWarnings("unchecked") // Its value is never read.
   public static <V> Cached<V> mark(long nowNanos) {
-    return new Cached<>((V) "", nowNanos, Long.MIN_VALUE, null);
+    return new Cached<>((V) "", nowNanos, Long.MIN_VALUE, null, null);
   }
 
   public boolean isMark() {
@@ -30,6 +39,10 @@ public final class Cached<V> {
 
   public boolean suits(String keysVariant) {
     return variant == null || variant.equals(keysVariant);
+  }
+
+  public @Nullable String shape() {
+    return shape;
   }
 
   /** Returns null if it has expired. */

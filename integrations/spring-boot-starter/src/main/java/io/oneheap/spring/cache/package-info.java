@@ -20,9 +20,15 @@
  *         {@code IdentityHashMap} or a subclass with an {@code equals} of its own
  *     <td>The method runs each time, and the node logs one warning. Give the annotation a
  *         {@code key}
- * <tr><td>A release changes a key's class, or removes a result's
+ * <tr><td>A release changes a key's class
  *     <td>The other version's entries are misses. While both versions run, an eviction with such a
  *         key reads the whole cache, to remove them
+ * <tr><td>A release adds or removes a field of a class that a result leads to, or lacks that class
+ *         or one of the result's enum constants
+ *     <td>The other version's result is a miss, and is replaced. A listed rename changes nothing.
+ *         Of the parts that were shared before the call, only the first few of each class count,
+ *         and no entries of a concurrent map. The same goes for all of a result that an agent
+ *         before 0.3.1 has stored, and there a field that this node lacks is no miss
  * <tr><td>A key is evicted during its {@code sync} load
  *     <td>The eviction does not wait. The caller gets the result, which is not stored
  * <tr><td>An argument is changed after the call

@@ -1,0 +1,138 @@
+package io.oneheap.runtime.cache;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.object.Handle;
+import io.oneheap.runtime.fields.Layout;
+import io.oneheap.runtime.sharing.Reach;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.Kind;
+import io.oneheap.runtime.spi.ValueKind;
+import io.oneheap.runtime.stored.Cached;
+import io.oneheap.runtime.types.EnumKind;
+import io.oneheap.runtime.types.Kinds;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/**
+ * Tells whether a cached result was made with this node's version of its classes. Thread-safe.
+ *
+ * <p>A <i>shape</i> lists the program's classes and enum constants that a result leads to, as its
+ * writer had them. It goes by the heap's numbers for types and fields, so a listed rename changes
+ * nothing. Each has a line: {@code o12:0.1} is a class with two fields, and {@code v7:GOLD} a
+ * constant.
+ */
+final class Shapes {
+  /** Results differ in their sets of constants, so there can be any number of shapes. */
+  private static final int MOST_KEPT = 4096;
+
+  private static final Set<String> OWN = ConcurrentHashMap.newKeySet();
+
+  /** The entries with no shape in which this node has found nothing missing. */
+  private static final Set<Handle> WHOLE =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+  private Shapes() {}
+
+  static String of(Object result) {
+    Set<Kind> kinds = new HashSet<>();
+    Set<String> parts = new TreeSet<>();
+    Reach.walk(
+        result,
+        new Reach.Visitor() {
+          @Override
+          public void object(Kind kind) {
+            if (kinds.add(kind) && isProgramsOwn(kind.name())) {
+              parts.add("o" + Kinds.typeOf(kind) + ":" + fieldsOf(kind));
+            }
+          }
+
+          @Override
+          public void value(ValueKind kind, Object value) {
+            if (isProgramsOwn(kind.name())) {
+              String constant =
+                  kind instanceof EnumKind constants ? constants.heapNameOf((Enum<?>) value) : "";
+              parts.add("v" + Kinds.typeOf(kind.forInstance(value)) + ":" + constant);
+            }
+          }
+        });
+    return String.join("\n", parts);
+  }
+
+  private static boolean isProgramsOwn(String kindName) {
+    return !kindName.startsWith("java.") && !kindName.startsWith("io.oneheap.");
+  }
+
+  /** The kind must be registered. */
+  private static String fieldsOf(Kind kind) {
+    return kind instanceof Layout layout
+        ? Arrays.stream(layout.slots()).sorted().mapToObj(Integer::toString).collect(joining("."))
+        : "";
+  }
+
+  /** Throws {@link UnshareableException} if this node lacks one of the classes. */
+  static boolean fits(Cached<Object> entry, Object result) {
+    String shape = entry.shape();
+    if (shape == null) {
+      return lacksNothing(entry, result);
+    } else if (shape.isEmpty() || OWN.contains(shape)) {
+      return true;
+    } else if (!shape.lines().allMatch(Shapes::isOwn)) {
+      return false;
+    } else if (OWN.size() >= MOST_KEPT) {
+      OWN.clear();
+    }
+    OWN.add(shape);
+    return true;
+  }
+
+  private static boolean isOwn(String part) {
+    int colon = part.indexOf(':');
+    int type = Integer.parseInt(part.substring(1, colon));
+    String members = part.substring(colon + 1);
+    if (part.startsWith("o")) {
+      return fieldsOf(Kinds.kindOf(type)).equals(members);
+    }
+    return !(Kinds.valueKindOf(type) instanceof EnumKind constants)
+        || constants.heapNames().containsValue(members);
+  }
+
+  /** An agent before 0.3.1 stores no shape, nor does the cache's map. So this reads the result. */
+  private static boolean lacksNothing(Cached<Object> entry, Object result) {
+    Handle handle = Shared.handleOf(entry);
+    if (Shared.isSlotValue(result) || WHOLE.contains(handle)) {
+      return true;
+    }
+    boolean[] isWhole = {true};
+    Reach.walk(
+        result,
+        new Reach.Visitor() {
+          @Override
+          public void opening(Kind kind, Handle shared) {
+            if (kind instanceof Layout layout && isProgramsOwn(kind.name())) {
+              Object instance = requireNonNull(Shared.load(shared));
+              isWhole[0] &=
+                  IntStream.range(0, layout.fieldTypes().size())
+                      .noneMatch(field -> layout.isOlderThanField(instance, field));
+            }
+          }
+
+          @Override
+          public void refused() {
+            isWhole[0] = false;
+          }
+        });
+    if (isWhole[0]) {
+      WHOLE.add(handle);
+    }
+    return isWhole[0];
+  }
+}
