@@ -1,5 +1,6 @@
 package io.oneheap;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,18 +12,12 @@ public interface RequestHooks {
   /** One request's work on the thread that began it. No other thread may use this. */
   interface Request {
     /**
-     * Returns whether its latest {@link LockBusyException} came before it had set off any work, and
-     * it has saved nothing. This may follow {@link #end}.
+     * Returns whether it has saved anything or set off work, or the agent has seen it call a
+     * library. This may follow {@link #end}.
      */
-    boolean wasTurnedAway();
-
-    /** Returns whether it has saved nothing, called no library and set off no work so far. */
-    boolean isRepeatable();
+    boolean hasHadEffect();
 
     void noteWorkSetOff();
-
-    /** Takes the calls into libraries so far to have set off nothing. */
-    void forgetCalls();
 
     /** Runs the framework's own work, which is never refused, and which a repeat may do again. */
     <T extends @Nullable Object> T aside(Supplier<T> work);
@@ -31,12 +26,28 @@ public interface RequestHooks {
   }
 
   /**
-   * Has this thread's waits for locks count. Until it has saved anything or set off work, one may
-   * throw {@link LockBusyException}.
+   * Has this thread's waits for locks count. One that finds no room may throw {@link
+   * LockBusyException}.
    *
    * @param mostWaiting how many requests may wait on this node. Zero is no bound
+   * @param mayRefuse is asked at such a wait. If it says no, the request waits beyond the bound
    */
-  Request beginRequest(int mostWaiting);
+  Request beginRequest(int mostWaiting, BooleanSupplier mayRefuse);
+
+  /**
+   * Takes the lock of this thread's session, as one of the requests that wait. Returns false if
+   * {@code patiently} does.
+   *
+   * @param briefly tries to take it while there is no room to wait
+   * @throws LockBusyException if there is no room for long, and the session stays in use
+   */
+  boolean awaitSession(BooleanSupplier briefly, BooleanSupplier patiently);
+
+  /** Returns true, and counts a refusal, if there has been no room to wait for a while. */
+  boolean refuseIfFull();
+
+  /** Returns whether the agent sees the calls that the class of this name makes. */
+  boolean isWatched(String className);
 
   /** Counts the requests that are waiting for locks now. */
   int waitingRequests();

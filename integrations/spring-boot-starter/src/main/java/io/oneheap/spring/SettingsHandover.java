@@ -2,9 +2,10 @@ package io.oneheap.spring;
 
 import io.oneheap.FrameworkHooks;
 import io.oneheap.HeapSetupException;
-import io.oneheap.RequestHooks;
 import io.oneheap.SettingsHooks;
+import java.lang.reflect.Modifier;
 import java.util.List;
+import java.util.stream.Stream;
 import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
@@ -24,7 +25,7 @@ final class SettingsHandover
 
   @Override
   public Object postProcessBeforeInitialization(Object bean, String name) {
-    if (bean instanceof FrameworkHooks && !(bean instanceof RequestHooks)) {
+    if (bean instanceof FrameworkHooks && !hasLatestHooks(bean)) {
       throw new HeapSetupException(
           "The OneHeap agent is older than oneheap-spring-boot-starter, and lacks calls that the"
               + " starter needs. Give -javaagent the agent jar of the starter's release; that"
@@ -39,6 +40,12 @@ final class SettingsHandover
               .formatted(String.join(" and ", missed)));
     }
     return bean;
+  }
+
+  private static boolean hasLatestHooks(Object heap) {
+    return Stream.of(heap.getClass().getMethods())
+        .anyMatch(
+            it -> it.getName().equals("awaitSession") && !Modifier.isAbstract(it.getModifiers()));
   }
 
   @Override

@@ -1,11 +1,15 @@
 package com.example.sale;
 
+import com.example.unwatched.Payments;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.oneheap.Heap;
+import io.oneheap.LockBusyException;
 import jakarta.servlet.Filter;
+import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpSession;
 import java.io.IOException;
 import java.io.Serializable;
@@ -14,11 +18,13 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
 import org.springframework.http.ResponseEntity;
 import org.springframework.security.config.annotation.web.builders.HttpSecurity;
 import org.springframework.security.web.SecurityFilterChain;
@@ -29,6 +35,7 @@ import org.springframework.web.bind.annotation.RestController;
 /** Sells seats, also on a train that more customers want than it can serve. */
 @SpringBootApplication
 @RestController
+@Import(Payments.class)
 public class SaleSite {
   private static final Semaphore GATE = new Semaphore(0);
 
@@ -60,10 +67,17 @@ public class SaleSite {
     return http.authorizeHttpRequests(pages -> pages.anyRequest().permitAll()).build();
   }
 
-  /** Passing a request on is a call into a library. */
+  /** Setting a cookie and passing a request on are calls into a library too, but have no effect. */
   @Bean
   static Filter ownFilter() {
-    return (request, response, chain) -> chain.doFilter(request, response);
+    return (request, response, chain) -> {
+      if (request.getParameter("filterPays") != null) {
+        Payments.charge();
+      } else if (request.getParameter("token") != null) {
+        ((HttpServletResponse) response).addCookie(new Cookie("token", "next"));
+      }
+      chain.doFilter(request, response);
+    };
   }
 
   /** As many applications do, it turns every failure into a page. */
@@ -119,7 +133,7 @@ public class SaleSite {
   }
 
   @GetMapping("/bookAsGuest")
-  int bookAsGuest(String train) {
+  public int bookAsGuest(String train) {
     Train chosen = trains.get(train);
     return heap.atomically(List.of(chosen), () -> ++chosen.sold);
   }
@@ -129,6 +143,37 @@ public class SaleSite {
   int pay(HttpServletRequest request, String train, boolean soon) throws IOException {
     new Socket(InetAddress.getLoopbackAddress(), request.getLocalPort()).close();
     return soon ? bookSoon(request.getSession(), train) : bookAsGuest(train);
+  }
+
+  /** It sells a ticket with no seat if the train is busy. */
+  @GetMapping("/payAnyway")
+  String payAnyway(HttpSession session, String train, boolean timed) {
+    Train chosen = trains.get(train);
+    String ticket;
+    try {
+      ticket =
+          "seat "
+              + (timed
+                  ? heap.atomically(List.of(chosen), Duration.ofMinutes(1), () -> ++chosen.sold)
+                  : bookAsGuest(train));
+    } catch (LockBusyException busy) {
+      ticket = "no seat";
+    }
+    Payments.charge();
+    cart(session, "cart").asked++;
+    return ticket;
+  }
+
+  /** Its task books, and ends once a request waits in {@link #block} on this node. */
+  @GetMapping("/bookLater")
+  Callable<Integer> bookLater(String train) {
+    return () -> {
+      int seat = bookAsGuest(train);
+      while (!isBlocked()) {
+        Thread.sleep(10);
+      }
+      return seat;
+    };
   }
 
   @GetMapping("/saveFirst")

@@ -11,14 +11,36 @@ import org.springframework.web.bind.annotation.RestController;
 @RestController
 class CrowdPages {
   private final ConcurrentHashMap<String, String> bookings;
+  private final Seats seats;
 
   CrowdPages(Heap heap) {
     bookings = heap.root("bookings", ConcurrentHashMap::new);
+    seats = heap.root("seats of the crowd", Seats::new);
+  }
+
+  static final class Seats {
+    int taken;
   }
 
   @GetMapping("/browse")
   void browse(HttpSession session, int bytes) {
     session.setAttribute("results", new byte[bytes]);
+  }
+
+  /** One block takes a seat and notes whose it is. */
+  @GetMapping("/takeSeat")
+  void takeSeat(HttpServletRequest request) {
+    synchronized (seats) {
+      int seat = ++seats.taken;
+      request.getSession().setAttribute("seat", seat);
+    }
+  }
+
+  @GetMapping("/seatsTaken")
+  int seatsTaken() {
+    synchronized (seats) {
+      return seats.taken;
+    }
   }
 
   /** It grows the heap, and only then begins a session for its receipt. */

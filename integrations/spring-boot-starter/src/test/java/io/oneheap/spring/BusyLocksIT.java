@@ -120,6 +120,90 @@ class BusyLocksIT {
     assertThat(site.number("/view/sold" + hot)).isEqualTo(BOUND + 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/payUnwatched%s", "/bookAsGuest%s&filterPays"})
+  void soDoesOneThatHasPaidInUnwatchedCodeOrAFilter_andMoreLikeItAreKeptOutUnpaid(String page) {
+    fillTheBound();
+    assertAsksAgain(customer().visit(site, "/book" + hot));
+    long charges = site.number("/charges");
+
+    for (int i = 1; i <= BOUND / 2; i++) {
+      waiting.add(send(new Client(), site, page.formatted(hot)));
+      awaitWaiting(BOUND + i);
+    }
+
+    assertAsksAgain(new Client().visit(site, page.formatted(hot)));
+    assertThat(site.number("/charges")).isEqualTo(charges + BOUND / 2);
+    assertThat(site.get(page.formatted("?train=calm"))).isNotEmpty();
+  }
+
+  @Test
+  void aRequestThatCatchesItsRefusalAndPaysIsNotToldToAskAgain() {
+    Client customer = customer();
+    fillTheBound();
+
+    assertFails(customer.visit(site, "/payAnyway" + hot));
+    assertThat(customer.get(site, "/cart")).isEqualTo(UNTOUCHED);
+    assertThat(customer.get(site, "/payAnyway" + hot + "&timed=true")).isEqualTo("no seat");
+    assertThat(customer.get(site, "/cart")).isEqualTo("asked 1 and 0, got 0");
+  }
+
+  @Test
+  void aRefusalKeepsTheCookiesOfFilters() {
+    fillTheBound();
+
+    HttpResponse<String> refused = customer().visit(site, "/book" + hot + "&token");
+
+    assertAsksAgain(refused);
+    assertThat(refused.headers().allValues("Set-Cookie")).containsExactly("token=next");
+  }
+
+  /** The blocker's session is in use on the other node, and the first visitor's on this one. */
+  @Test
+  void requestsThatWaitForTheirSessionsCountTowardsTheBound() {
+    Client first = customer();
+    Client bystander = customer();
+    waiting.add(send(first, site, "/book" + hot));
+    awaitWaiting(1);
+    for (int i = 1; i < BOUND; i++) {
+      waiting.add(send(i % 2 == 0 ? first : blocker, site, "/cart"));
+    }
+    awaitWaiting(BOUND);
+
+    List<CompletableFuture<HttpResponse<String>>> clicks = new ArrayList<>();
+    for (int i = 0; i < THREADS; i++) {
+      clicks.add(send(i % 2 == 0 ? first : blocker, site, "/book" + hot));
+    }
+
+    clicks.forEach(click -> assertAsksAgain(click.join()));
+    assertThat(bystander.get(site, "/book?train=calm")).isNotEmpty();
+    releaseAndExpectAllServed();
+    assertThat(site.number("/view/sold" + hot)).isOne();
+  }
+
+  @Test
+  void noRepeatIsAskedAfterAnUnwatchedInterceptor_orASavedTask() throws IOException {
+    String[] settings = {
+      "--intercept", "--oneheap.session.lock-timeout=1s", "--oneheap.session.copied-attributes=copy"
+    };
+    try (SiteNode other = SiteNode.launch(servers, SiteNode.JVM, SaleSite.class, settings)) {
+      Client customer = customer();
+      assertFails(customer.visit(other.awaitServing(), "/bookSoon" + hot));
+      assertAsksAgain(blocker.visit(other, "/bookSoon" + hot));
+      assertThat(other.number("/charges")).isOne();
+
+      String quiet = "?train=" + UUID.randomUUID();
+      other.get("/open" + quiet);
+      CompletableFuture<HttpResponse<String>> purchase =
+          send(customer, other, "/bookLater" + quiet);
+      await(() -> other.number("/view/sold" + quiet) == 1);
+      CompletableFuture<HttpResponse<String>> slow = send(customer, other, "/block" + quiet);
+      assertFails(purchase.join());
+      other.get("/release");
+      assertThat(slow.join().statusCode()).isEqualTo(200);
+    }
+  }
+
   @Test
   void aTimedBodyGivesA503OnlyIfItsRequestCanBeRepeated() {
     Client customer = customer();
@@ -183,6 +267,11 @@ class BusyLocksIT {
   private static CompletableFuture<HttpResponse<String>> send(
       Client client, SiteNode node, String path) {
     return client.send(client.request(node, path), BodyHandlers.ofString());
+  }
+
+  private static void assertFails(HttpResponse<String> response) {
+    assertThat(response.statusCode()).as(response.uri() + ": " + response.body()).isEqualTo(500);
+    assertThat(response.headers().firstValue("Retry-After")).isEmpty();
   }
 
   private static void assertAsksAgain(HttpResponse<String> response) {

@@ -38,6 +38,8 @@ class FullHeapIT {
       assertThat(new Client().get(site, "/book?seat=1B"))
           .as("paid, with no session")
           .isEqualTo("2");
+      assertThat(new Client().visit(site, "/takeSeat").statusCode()).isEqualTo(503);
+      assertThat(site.number("/seatsTaken")).isZero();
 
       servers.active().kill();
       assertOnlyStrangersAreRefused(site, customer, "2A");
@@ -45,10 +47,21 @@ class FullHeapIT {
         assertOnlyStrangersAreRefused(fresh.awaitServing(), customer, "3A");
       }
 
+      assertThat(firstFailedBooking(site).statusCode()).as("paid, from 95%").isEqualTo(500);
+
       idle.forEach(each -> each.get(site, "/timeout?seconds=1"));
       await(() -> site.get("/health").equals("UP"));
       assertThat(browse(site).statusCode()).isEqualTo(200);
     }
+  }
+
+  /** Each takes about a 4,000th of the heap. */
+  private static HttpResponse<String> firstFailedBooking(SiteNode site) {
+    return Stream.iterate(0, seat -> seat + 1)
+        .map(seat -> new Client().visit(site, "/book?seat=" + seat))
+        .filter(answer -> answer.statusCode() != 200)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static HttpResponse<String> browse(SiteNode site) {

@@ -45,7 +45,14 @@ final class WorkWeaver {
               "io/micrometer/core/instrument/(MeterRegistry\\.(counter|timer|summary)"
                   + "|(Counter|Timer|DistributionSummary|Tags?)(\\$\\w+)?\\..*)",
               "org/(slf4j/(Logger\\w*|MDC)|apache/logging/log4j/(LogManager|ThreadContext))\\..*",
-              "jakarta/servlet/(http/)?(HttpSession|\\w*ServletRequest|Cookie)\\.(get|is)\\w*",
+              "jakarta/servlet/(http/)?((HttpSession|\\w*ServletRequest)\\.(get|is)\\w*|Cookie\\..*"
+                  + "|\\w*ServletRequest\\.((set|remove)Attribute|changeSessionId)"
+                  + "|\\w+Wrapper\\.<init>|\\w*ServletResponse\\.(get|is|contains|set|add)\\w*)",
+              "org/springframework/(http/(ResponseEntity|HttpStatus|HttpHeaders|MediaType"
+                  + "|ProblemDetail)[\\w$]*|ui/\\w+|web/servlet/(ModelAndView"
+                  + "|mvc/support/RedirectAttributes))\\..*",
+              "org/springframework/security/core/(context/SecurityContext(Holder)?|Authentication)"
+                  + "\\.(get|is)\\w*",
               ".*(Exception|Error)\\.<init>"));
 
   private static final Pattern EXCEPT =
@@ -91,6 +98,9 @@ final class WorkWeaver {
             || HARMLESS.matcher(name).matches()
             || (isConcurrent && !isOnObject))) {
       return false;
+    } else if (name.equals("jakarta/servlet/FilterChain.doFilter")) {
+      method.instructions.insertBefore(
+          call, Code.hook(SetOffWork.class, "passingOn", Type.VOID_TYPE));
     } else if (isOnObject && (isConcurrent || call.itf)) {
       Code.withReceiver(
           method,

@@ -1,6 +1,5 @@
 package io.oneheap.node.api;
 
-import io.oneheap.node.object.Handle;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 
 /**
@@ -14,13 +13,16 @@ final class Crowd {
   /** A lock with less than this part of the bound is not what keeps the threads. */
   private static final int SMALLEST_PART = 10;
 
+  /** Stands for the locks of all sessions. Each has few waiters, but together they have many. */
+  static final Object SESSIONS = new Object();
+
   enum Answer {
     JOINED,
     ASK_AGAIN,
     REFUSED
   }
 
-  private final Object2IntOpenHashMap<Handle> byLock = new Object2IntOpenHashMap<>();
+  private final Object2IntOpenHashMap<Object> byLock = new Object2IntOpenHashMap<>();
   private int waiting;
 
   /** Set from when a request finds no room, until half the room is free. */
@@ -28,7 +30,7 @@ final class Crowd {
 
   private long fullSinceNanos;
 
-  synchronized Answer tryToJoin(Handle lock, int bound, long nowNanos) {
+  synchronized Answer tryToJoin(Object lock, int bound, long nowNanos) {
     if (waiting < bound || byLock.getInt(lock) < Math.max(1, bound / SMALLEST_PART)) {
       join(lock);
       return Answer.JOINED;
@@ -36,22 +38,26 @@ final class Crowd {
       isFull = true;
       fullSinceNanos = nowNanos;
     }
-    return nowNanos - fullSinceNanos < GRACE_NANOS ? Answer.ASK_AGAIN : Answer.REFUSED;
+    return isRefusing(nowNanos) ? Answer.REFUSED : Answer.ASK_AGAIN;
+  }
+
+  synchronized boolean isRefusing(long nowNanos) {
+    return isFull && nowNanos - fullSinceNanos >= GRACE_NANOS;
   }
 
   /** Passes the bound. */
-  synchronized void join(Handle lock) {
+  synchronized void join(Object lock) {
     byLock.addTo(lock, 1);
     waiting++;
   }
 
   /** The servers are what requests wait for, so the grace begins anew once those are back. */
-  synchronized void joinInOutage(Handle lock) {
+  synchronized void joinInOutage(Object lock) {
     isFull = false;
     join(lock);
   }
 
-  synchronized void leave(Handle lock, int bound) {
+  synchronized void leave(Object lock, int bound) {
     if (byLock.addTo(lock, -1) == 1) {
       byLock.removeInt(lock);
     }

@@ -2,7 +2,9 @@ package io.oneheap.node.section;
 
 import io.oneheap.RequestHooks.Request;
 import io.oneheap.node.object.Handle;
+import io.oneheap.protocol.Invariants;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,21 +35,19 @@ public final class Admission implements Request {
   public Offer offer = Offer.IN_TIME;
 
   private final Strand strand;
-  private boolean isInRequest;
   private int mostWaiting;
+  private BooleanSupplier mayRefuse = () -> false;
+  private boolean isAside;
   private int savesBefore;
-  private boolean hasCalledLibrary;
   private boolean hasSetOffWork;
-  private boolean wasRepeatableWhenBusy;
 
   Admission(Strand strand) {
     this.strand = strand;
   }
 
-  Request beginRequest(int bound) {
-    isInRequest = true;
+  Request beginRequest(int bound, BooleanSupplier mayRefuse) {
     mostWaiting = bound;
-    wasRepeatableWhenBusy = false;
+    this.mayRefuse = mayRefuse;
     forgetEffects();
     return this;
   }
@@ -55,23 +55,29 @@ public final class Admission implements Request {
   private void forgetEffects() {
     savesBefore = strand.saves();
     hasSetOffWork = false;
-    forgetCalls();
+    strand.notedReads().isInRequest = true;
+    strand.notedReads().mayHideWork = true;
   }
 
   @Override
   public void end() {
-    isInRequest = false;
     mostWaiting = 0;
+    mayRefuse = () -> false;
     strand.notedReads().isInRequest = false;
   }
 
   /** Returns whether a wait for a lock needs any look at this. */
   public boolean isInForce() {
-    return mostWaiting > 0 || limit != null;
+    return mostWaiting() > 0 || limit != null;
   }
 
-  /** Returns zero unless the strand's waits count against a bound. */
+  /** Returns zero unless the strand's waits for the program's locks count against a bound. */
   public int mostWaiting() {
+    return isAside ? 0 : mostWaiting;
+  }
+
+  /** The same, for its wait for its session. That counts though it is the framework's work. */
+  public int mostWaitingAtSession() {
     return mostWaiting;
   }
 
@@ -79,48 +85,34 @@ public final class Admission implements Request {
     return limit != null && limit.locks.contains(lock) ? limit : null;
   }
 
-  /** A wait is about to throw that its lock is busy. */
-  public void noteBusy() {
-    wasRepeatableWhenBusy = isRepeatable();
+  /** Asks the web framework, at a wait that has found no room. */
+  public boolean mayRefuse() {
+    boolean may = mayRefuse.getAsBoolean();
+    Invariants.check(!may || !hasHadEffect(), "a request that has had an effect is not refused");
+    return may;
   }
 
   @Override
-  public boolean wasTurnedAway() {
-    return wasRepeatableWhenBusy && strand.saves() == savesBefore;
-  }
-
-  @Override
-  public boolean isRepeatable() {
-    return isInRequest && !hasCalledLibrary && !hasSetOffWork && strand.saves() == savesBefore;
-  }
-
-  void noteCall() {
-    hasCalledLibrary = true;
-    strand.notedReads().isInRequest = false; // Later calls tell nothing new.
+  public boolean hasHadEffect() {
+    return hasSetOffWork || strand.saves() != savesBefore;
   }
 
   @Override
   public void noteWorkSetOff() {
     hasSetOffWork = true;
-  }
-
-  @Override
-  public void forgetCalls() {
-    hasCalledLibrary = false;
-    strand.notedReads().isInRequest = true;
-    strand.notedReads().mayHideWork = true;
+    strand.notedReads().isInRequest = false; // Later calls tell nothing new.
   }
 
   @Override
   public <T extends @Nullable Object> T aside(Supplier<T> work) {
     // A save would take the program's writes along.
-    boolean staysRepeatable = isRepeatable() && !strand.hasDrafts() && strand.additions.isEmpty();
-    int bound = mostWaiting;
-    mostWaiting = 0;
+    boolean staysRepeatable = !hasHadEffect() && !strand.hasDrafts() && strand.additions.isEmpty();
+    boolean wasAside = isAside;
+    isAside = true;
     try {
       return work.get();
     } finally {
-      mostWaiting = bound;
+      isAside = wasAside;
       if (staysRepeatable) {
         forgetEffects();
       }

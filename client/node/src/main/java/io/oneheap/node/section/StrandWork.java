@@ -4,6 +4,7 @@ import io.oneheap.HeapException;
 import io.oneheap.RequestHooks.Request;
 import io.oneheap.node.object.Handle;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,8 @@ public final class StrandWork {
   }
 
   /** Has its waits for locks count as a web request's, of which so many may wait. */
-  public Request beginRequest(int mostWaiting) {
-    return strand.admission.beginRequest(mostWaiting);
+  public Request beginRequest(int mostWaiting, BooleanSupplier mayRefuse) {
+    return strand.admission.beginRequest(mostWaiting, mayRefuse);
   }
 
   /** Counts something that is no write, but has the next release publish as one does. */

@@ -52,6 +52,15 @@ public final class SetOffWork {
     }
   }
 
+  /** Precedes a filter's passing on of its request. The web framework knows what then runs. */
+  public static void passingOn() {
+    if (isDue()) {
+      Strand strand = Shared.node().strand();
+      strand.expose();
+      strand.noteWorkSetOffInSections();
+    }
+  }
+
   /** Precedes a change that wakes nobody, and that no hook of {@code SignalHooks} tells of. */
   public static void local() {
     if (isDue()) {

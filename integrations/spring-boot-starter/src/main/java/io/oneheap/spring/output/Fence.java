@@ -23,8 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fence implements AsyncListener {
   private static final String CLOSED =
-      "This request has ended with an error, since its changes to its session could not be saved."
-          + " The client should ask again.";
+      "This request has ended with an error, since its changes to its session could not be saved.";
 
   /** A call may need a lock that the container holds while it completes the request. */
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);

@@ -3,6 +3,7 @@ package io.oneheap.spring.session;
 import io.oneheap.FrameworkHooks;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
 
@@ -32,11 +33,12 @@ public final class Headroom {
    *
    * @param isRepeatable whether its caller has done nothing yet that a second try would do twice
    */
-  void require(boolean isRepeatable) {
+  void require(BooleanSupplier isRepeatable) {
     int percent = hooks.percentFull();
     if (percent == 0) {
       hasWarned.set(false);
-    } else if (percent >= (isRepeatable ? CLOSED_PERCENT : CLOSED_TO_ALL_PERCENT)) {
+    } else if (percent >= CLOSED_TO_ALL_PERCENT
+        || (percent >= CLOSED_PERCENT && isRepeatable.getAsBoolean())) {
       refused.increment();
       NoRoomForSessionException refusal = new NoRoomForSessionException(percent);
       if (!hasWarned.getAndSet(true)) {

@@ -55,7 +55,7 @@ record ImportBatch(Store store, Map<String, Boolean> marks, long time, List<Inco
   void save(ImportTally tally) {
     long giveUpNanos = System.nanoTime() + store.locks().limit().toNanos();
     while (true) {
-      store.headroom().require(true);
+      store.headroom().require(() -> true);
       try {
         Outcome outcome = Heap.connect().atomically(askForLocks(), PATIENCE, this::write);
         int added = outcome.added.size();

@@ -28,7 +28,7 @@ public final class OneHeapSessionRepository
 
   @Override
   public OneHeapSession createSession() {
-    store.headroom().require(true);
+    store.headroom().require(() -> true);
     return store.begin(store.add(null), null);
   }
 

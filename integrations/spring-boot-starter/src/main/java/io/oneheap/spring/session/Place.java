@@ -1,73 +1,98 @@
 package io.oneheap.spring.session;
 
-import io.oneheap.LockBusyException;
-import io.oneheap.RequestHooks;
 import io.oneheap.RequestHooks.Request;
+import jakarta.servlet.DispatcherType;
+import jakarta.servlet.http.HttpServletRequest;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request's place among those that may wait for locks. Only its first dispatch can be refused.
- * What other threads than the dispatcher note does not count.
+ * A request's place among those that may wait for locks, and whether its client may be told to ask
+ * again. What other threads than the dispatcher note does not count.
  */
 final class Place {
-  private volatile @Nullable Thread dispatcher;
-  private @Nullable Request request;
+  private record Dispatch(
+      Thread thread, WaitingRoom room, HttpServletRequest asked, Request work) {}
 
-  void beginDispatch(RequestHooks hooks, int mostWaiting, boolean isFirst) {
-    request = hooks.beginRequest(mostWaiting);
-    dispatcher = Thread.currentThread();
-    if (!isFirst) {
-      request.noteWorkSetOff();
+  private volatile @Nullable Dispatch latest;
+
+  /** Only the dispatcher uses these. */
+  private boolean isEnding;
+
+  /** Set once the request has waited beyond the bound. */
+  private @Nullable Runnable leaveOverflow;
+
+  void beginDispatch(WaitingRoom room, HttpServletRequest asked) {
+    isEnding = false;
+    Request work = room.enter(this::mayRefuse);
+    latest = new Dispatch(Thread.currentThread(), room, asked, work);
+    if (asked.getDispatcherType() != DispatcherType.REQUEST) {
+      work.noteWorkSetOff(); // An earlier dispatch, or its task, may have done anything.
     }
   }
 
   /** The starter's last save must not be refused. */
   void endDispatch() {
-    Request own = own();
-    dispatcher = null;
+    Dispatch own = own();
     if (own != null) {
-      own.end();
+      own.work.end();
+      isEnding = true;
+    }
+    if (leaveOverflow != null) {
+      leaveOverflow.run();
+      leaveOverflow = null;
     }
   }
 
-  private @Nullable Request own() {
-    return Thread.currentThread().equals(dispatcher) ? request : null;
+  /** The thread returns to the container, and may next serve another request. */
+  void leaveThread() {
+    if (own() != null) {
+      latest = null;
+    }
   }
 
+  private @Nullable Dispatch own() {
+    Dispatch known = latest;
+    return known != null && Thread.currentThread().equals(known.thread) ? known : null;
+  }
+
+  /**
+   * Decides on every 503 that follows the start of a dispatch. Asking again repeats nothing if the
+   * agent has watched all of the application's code that has run, and has seen no effect.
+   *
+   * @param refusal shows by its stack how far the request had come
+   */
+  boolean isRepeatable(Throwable refusal) {
+    Dispatch own = own();
+    return own != null
+        && !own.work.hasHadEffect()
+        && own.room.code().wasAllWatched(own.asked, refusal);
+  }
+
+  /** The same, for a refusal that this thread is about to throw. */
   boolean isRepeatable() {
-    Request own = own();
-    return own != null && own.isRepeatable();
+    return isRepeatable(new Throwable());
+  }
+
+  private boolean mayRefuse() {
+    boolean may = isRepeatable();
+    Dispatch own = own();
+    if (!may && own != null && leaveOverflow == null) {
+      leaveOverflow = own.room.overflow(own.asked);
+    }
+    return may;
   }
 
   void noteTask() {
-    Request own = own();
+    Dispatch own = own();
     if (own != null) {
-      own.noteWorkSetOff();
-    }
-  }
-
-  /** Each filter of the application's has called a library, only to pass the request on. */
-  void passedFilters() {
-    Request own = own();
-    if (own != null) {
-      own.forgetCalls();
+      own.work.noteWorkSetOff();
     }
   }
 
   /** Looks for the session, or begins one. */
   <T extends @Nullable Object> T aside(Supplier<T> work) {
-    Request own = own();
-    return own == null ? work.get() : own.aside(work);
-  }
-
-  /**
-   * Returns why the request has failed, if a busy lock is why and the client may repeat it. Only
-   * for the thread of the latest dispatch.
-   */
-  @Nullable LockBusyException refusalIn(Exception failure) {
-    return request != null && request.wasTurnedAway()
-        ? Causes.first(failure, LockBusyException.class)
-        : null;
+    Dispatch own = own();
+    return own == null || isEnding ? work.get() : own.work.aside(work);
   }
 }

@@ -90,7 +90,7 @@ final class Rehearsal implements Practice {
             store,
             new CookieHttpSessionIdResolver(),
             new UnlockedPaths(List.of()),
-            OneHeapSessionFilter.MOST_WAITING);
+            WaitingRoom.MOST_WAITING);
     stocks = scratch.root(name, Stock::newTable);
   }
 
@@ -148,17 +148,12 @@ final class Rehearsal implements Practice {
     filter.doFilter(
         arrived,
         arrived.response(),
-        (request, response) ->
-            OneHeapSessionFilter.last()
-                .doFilter(
-                    request,
-                    response,
-                    (same, alsoSame) -> {
-                      byte[] page = serve((HttpServletRequest) request, visitor).getBytes(UTF_8);
-                      response.setContentLength(page.length);
-                      response.getOutputStream().write(page);
-                      response.flushBuffer();
-                    }));
+        (request, response) -> {
+          byte[] page = serve((HttpServletRequest) request, visitor).getBytes(UTF_8);
+          response.setContentLength(page.length);
+          response.getOutputStream().write(page);
+          response.flushBuffer();
+        });
   }
 
   private String serve(HttpServletRequest request, int visitor) {

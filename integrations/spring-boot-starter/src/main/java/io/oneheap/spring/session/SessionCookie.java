@@ -62,6 +62,11 @@ final class SessionCookie {
     }
   }
 
+  /** Returns the response's other cookies, which its filters and pages have set. */
+  synchronized List<String> others() {
+    return response.getHeaders(SET_COOKIE).stream().filter(it -> !sent.contains(it)).toList();
+  }
+
   /** Replaces a response's cookies with at least one. */
   static void setAll(HttpServletResponse response, List<String> cookies) {
     response.setHeader(SET_COOKIE, cookies.get(0));

@@ -50,9 +50,11 @@ record UnlockedPaths(List<String> patterns) {
     Supplier<Boolean> once =
         () -> {
           if (!outcomes.isEmpty()) {
-            throw exchange.askAgain(
-                "The servers have lost the snapshot that this request was reading. The client"
-                    + " should ask again.");
+            SessionBusyException lost =
+                new SessionBusyException(
+                    "The servers have lost the snapshot that this request was reading.");
+            outcomes.get(0).ifPresent(lost::initCause);
+            throw lost;
           }
           return outcomes.add(failureOf(exchange, rest));
         };

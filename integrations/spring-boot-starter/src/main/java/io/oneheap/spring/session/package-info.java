@@ -7,8 +7,8 @@
  * <ul>
  *   <li><b>It holds its session's lock</b> from its first use of the session, which in Spring MVC
  *       is before the controller. Requests of one session take turns, on all nodes. One that waits
- *       for 30 s gets a 503, so make downloads and long polls asynchronous. Beyond 32 of one
- *       session on a node, they wait for 2 s.
+ *       for 30 s is refused, so make downloads and long polls asynchronous. Beyond 32 of one
+ *       session on a node, those that can be repeated wait for 2 s.
  *   <li><b>No output leaves before the changes that preceded it are saved.</b> Writes are held, up
  *       to {@code getBufferSize()}, and the container gets them after a save: when that buffer is
  *       full, at a flush, a forward or an include, and at the end. If a save fails, the request
@@ -38,23 +38,39 @@
  * synchronized}, {@code lock()}, {@code heap.atomically}, an atomic or a concurrent collection,
  * always before the block has run.
  *
- * <p><b>A request is refused only if asking again repeats nothing.</b> These wait as long as it
- * takes, beyond the bound:
+ * <p>The wait for a session counts too, with all sessions as one lock. A request that finds no room
+ * still gets a session that is free within 250 ms, so a page's parallel requests take their turns.
+ *
+ * <p>A request that cannot be repeated waits beyond the bound, and so does any while a stripe does
+ * not answer. While the room is full, a new request gets the 503 as it arrives if half the bound
+ * are waiting beyond it with the same method, path and query, or three quarters with the same path.
+ *
+ * <p>So where a request calls a library before it takes a popular lock, give that lock a time
+ * limit, and catch the exception. The request then goes on. If it catches the exception of a wait
+ * with no limit while it holds a shared lock, such as its session's, it is refused all the same.
+ *
+ * <h2>Refusals</h2>
+ *
+ * <p>A busy lock, a session that stays in use, a nearly full heap, a change of id and a lost
+ * snapshot can each refuse a request. <b>The answer is a 503 only if asking again repeats
+ * nothing,</b> and otherwise a 500. A 503 drops the request's unsaved changes, and keeps the
+ * cookies that it has set, apart from the session's. Either drops those of a block that it cuts
+ * short. These cannot be repeated:
  *
  * <ul>
  *   <li>One that has saved anything, apart from beginning its session or recording an access.
- *   <li>One that has handed over a task, or may have set off work, under a lock or not. A payment
- *       call counts, and so does a query, a call through a proxy, or {@code setAttribute}. What
- *       filters and frameworks call before your controller does not.
- *   <li>An asynchronous request's later dispatches, an error page, and every thread but a request's
- *       own.
- *   <li>Any request, while a stripe does not answer.
+ *   <li>One whose code has handed over a task, or may have set off work, under a lock or not, and
+ *       before the refusal or after it. A payment call counts, and so does a query, a call through
+ *       a proxy, or the session's {@code setAttribute}. A filter's {@code chain.doFilter} does not.
+ *   <li>One that has run a servlet, a filter, a controller, an aspect or a template outside the
+ *       agent's packages. If an interceptor, an argument resolver or a controller advice is outside
+ *       them, that goes for every request once Spring MVC has chosen its handler.
+ *   <li>An asynchronous request's later dispatches, and an error page.
  * </ul>
  *
- * <p>So where a request calls a library before it takes a popular lock, give that lock a time
- * limit, and catch the exception. Uncaught, it gives the 503 only to a request that could have been
- * refused, and otherwise a 500. A request that the bound refuses while it holds a shared lock, such
- * as its session's, gets the 503 even if it catches the exception.
+ * <p>What Spring, the container and the common libraries for logs and traces do by themselves does
+ * not count. Nor do filters that come before the starter's, or a converter, a validator, a listener
+ * or a part of Spring Security's login that is outside the agent's packages.
  *
  * <h2>Other threads</h2>
  *
@@ -173,7 +189,7 @@
  *
  * <p>{@code invalidate} and {@code changeSessionId} take effect on every node at once. Only the
  * request that changes an id is told the new one. A request that is still under way with the old id
- * has no session from then on. If it asks for a new one it gets a 503, since that cookie would undo
+ * has no session from then on. If it asks for a new one it is refused, since that cookie would undo
  * the login. Its {@code HttpSession} throws {@code IllegalStateException}, as does a session that
  * {@code findById} gave for the old id, and {@code deleteById} with that id deletes nothing. A
  * session from {@code sessionCreated}, {@code stream} or {@code findByPrincipalName} follows the
@@ -185,7 +201,7 @@
  * nothing of the login in it. Until that request ends, the session's other requests and {@code
  * deleteById} wait for it. So does a look-up of that session, for a few seconds at most, unless
  * another such login makes it. A node that is stopping answers the requests that have changed an
- * id, and refuses further changes with a 503, also with {@code server.shutdown=immediate}.
+ * id, and refuses further changes, also with {@code server.shutdown=immediate}.
  *
  * <p>If the answer to a first login is lost, the old id has no session. But until a request uses
  * the session by its new id, the visitor gets the cart back by logging in under the same name:

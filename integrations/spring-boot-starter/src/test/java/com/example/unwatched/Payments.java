@@ -1,0 +1,54 @@
+package com.example.unwatched;
+
+import com.example.sale.SaleSite;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.springframework.core.env.Environment;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.servlet.HandlerInterceptor;
+import org.springframework.web.servlet.config.annotation.InterceptorRegistry;
+import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
+
+/** The part of {@link SaleSite} that is outside the agent's packages. */
+@RestController
+public class Payments implements WebMvcConfigurer, HandlerInterceptor {
+  private static final AtomicInteger CHARGES = new AtomicInteger();
+
+  private final SaleSite sale;
+  private final boolean intercepts;
+
+  Payments(SaleSite sale, Environment settings) {
+    this.sale = sale;
+    this.intercepts = settings.containsProperty("intercept");
+  }
+
+  public static void charge() {
+    CHARGES.incrementAndGet();
+  }
+
+  @GetMapping("/charges")
+  int charges() {
+    return CHARGES.get();
+  }
+
+  @GetMapping("/payUnwatched")
+  int pay(String train) {
+    charge();
+    return sale.bookAsGuest(train);
+  }
+
+  @Override
+  public void addInterceptors(InterceptorRegistry registry) {
+    if (intercepts) {
+      registry.addInterceptor(this).addPathPatterns("/bookSoon");
+    }
+  }
+
+  @Override
+  public boolean preHandle(HttpServletRequest request, HttpServletResponse response, Object page) {
+    charge();
+    return true;
+  }
+}
