@@ -1,9 +1,12 @@
 package io.oneheap.protocol;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** Reads a range of bytes. Whatever does not fit the range throws {@link MalformedException}. */
 public final class Input {
+  private static final byte[] NO_BYTES = {};
+
   private final byte[] bytes;
   private final int end;
   private int position;
@@ -38,6 +41,13 @@ public final class Input {
   /** Returns an independent reader over what remains. */
   public Input duplicate() {
     return new Input(bytes, position, remaining());
+  }
+
+  /** Returns what remains, in an array of its own. */
+  public Input copy() {
+    return hasRemaining()
+        ? new Input(Arrays.copyOfRange(array(), position(), position() + remaining()))
+        : new Input(NO_BYTES);
   }
 
   /** Consumes {@code count} bytes and returns their offset in {@link #array}. */

@@ -47,6 +47,11 @@ public record Shipment(
     this(origin, afterBatch, locks, needs, false, bases, List.of(), drafts);
   }
 
+  /** Returns one that does not keep its frame alive. */
+  public Shipment withOwnDrafts() {
+    return new Shipment(origin, afterBatch, locks, needs, hasLearnt, bases, unseen, drafts.copy());
+  }
+
   public List<Long> writeLocks() {
     List<Long> ids = new ArrayList<>(locks.size());
     for (HeldLock lock : locks) {

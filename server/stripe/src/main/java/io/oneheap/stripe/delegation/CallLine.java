@@ -69,6 +69,10 @@ final class CallLine {
   }
 
   final long lock;
+  final CallRoom.Share room;
+
+  /** Whether its router looks at it on every tick. */
+  boolean isWatched;
 
   /** If no node has the lock: the caller that was lately sent to get it. */
   @Nullable MemberNode fetcher;
@@ -83,6 +87,7 @@ final class CallLine {
   /** The connections of the nodes that are to be passed the calls once they get the lock. */
   private final IntSet heirs = new IntOpenHashSet(0);
 
+  private final OpenCalls calls;
   private @Nullable Holder holder;
   private int open;
   private int recentAnswers;
@@ -91,8 +96,10 @@ final class CallLine {
   private long answeredNanos;
   private long closedNanos;
 
-  CallLine(long lock, long nowNanos) {
+  CallLine(long lock, OpenCalls calls, CallRoom room, long nowNanos) {
     this.lock = lock;
+    this.calls = calls;
+    this.room = room.new Share();
     this.closedNanos = nowNanos;
   }
 
@@ -100,8 +107,18 @@ final class CallLine {
     return open;
   }
 
-  void opened() {
+  /** Takes in a new call, with its arguments. */
+  void open(OpenCall call, long nowNanos) {
     open++;
+    room.take(call.bytes);
+    enter(call, State.CREATING, nowNanos);
+  }
+
+  /** Takes in a new call for whose arguments there is no room. */
+  void park(OpenCall call, long nowNanos) {
+    open++;
+    room.park(call, comesAgain(call));
+    enter(call, State.PARKED, nowNanos);
   }
 
   /** Returns whether a caller's next call stands for one that was declined. */
@@ -110,12 +127,21 @@ final class CallLine {
   }
 
   void add(OpenCall call, long nowNanos) {
+    (comesAgain(call) ? again : fresh).add(call);
+    enter(call, State.QUEUED, nowNanos);
+  }
+
+  private boolean comesAgain(OpenCall call) {
     boolean isAgain = awaitsAgain(call.caller);
     if (isAgain && declined.addTo(call.caller.number, -1) == 1) {
       declined.remove(call.caller.number);
     }
-    (isAgain ? again : fresh).add(call);
-    enter(call, State.QUEUED, nowNanos);
+    return isAgain;
+  }
+
+  /** Returns whether nothing can become due until a call comes or the lock is granted. */
+  boolean isAtRest() {
+    return first() == null && room.firstParked() == null && !(isDueAtHome() && home() != null);
   }
 
   /** Returns the call that is next in line. */
@@ -197,9 +223,9 @@ final class CallLine {
     if (state == State.CLOSED) {
       open--;
       closedNanos = nowNanos;
+      room.give(call.state == State.PARKED ? 0 : call.bytes);
     }
-    call.state = state;
-    call.sinceNanos = nowNanos;
+    calls.changeState(call, state, nowNanos);
   }
 
   void answered(OpenCall call, long nowNanos) {
@@ -265,6 +291,6 @@ final class CallLine {
     fetcher = null;
     recentAnswers = (int) (recentAnswers * FADING);
     recentVisits = (int) (recentVisits * FADING);
-    return open > 0 || nowNanos - closedNanos < KEPT_NANOS;
+    return room.dropOldPromises(nowNanos) || open > 0 || nowNanos - closedNanos < KEPT_NANOS;
   }
 }

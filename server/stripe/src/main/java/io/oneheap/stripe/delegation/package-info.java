@@ -57,6 +57,9 @@
  * <p>A node has 4,096 <i>places</i> for open calls at each stripe, and one lock takes at most half
  * of them. Further callers wait on their node, in order. So do all during the lull of a move.
  *
+ * <p>At the stripe, open calls may take an eighth of the Java heap for work in progress, and one
+ * line half of that. A call that finds no room keeps only its turn, and its caller the arguments.
+ *
  * <p>Waiting never fails a call. One that has only waited is <i>handed back</i>: its caller makes
  * it again, however often, and it goes to the head of the line.
  *
@@ -69,6 +72,8 @@
  *         up to 0.2 s, or across stripes 1 s
  *     <td>The holder
  * <tr><td>After 1 s in a line that has had no answer for that long
+ *     <td>The stripe
+ * <tr><td>When its turn comes, if there was no room for its arguments
  *     <td>The stripe
  * <tr><td>If its caller takes it back before its body has begun: for a move, or at its time limit. From level 4
  *     <td>Whichever has it

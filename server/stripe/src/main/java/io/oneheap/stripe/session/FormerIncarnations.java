@@ -2,7 +2,7 @@ package io.oneheap.stripe.session;
 
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.stripe.commit.SavedState;
-import io.oneheap.stripe.delegation.CallRouter;
+import io.oneheap.stripe.delegation.KeptAnswers;
 import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.member.NodeStream;
 import java.util.HashMap;
@@ -17,13 +17,13 @@ final class FormerIncarnations {
   private record Call(long caller, long number) {}
 
   private final SavedState saved;
-  private final CallRouter router;
+  private final KeptAnswers answers;
   private final Map<PartId, NodeStream> parts = new HashMap<>();
   private final Map<Call, NodeStream> calls = new LinkedHashMap<>();
 
-  FormerIncarnations(SavedState saved, CallRouter router) {
+  FormerIncarnations(SavedState saved, KeptAnswers answers) {
     this.saved = saved;
-    this.router = router;
+    this.answers = answers;
   }
 
   void askOutcome(NodeStream asker, PartId part) {
@@ -51,7 +51,7 @@ final class FormerIncarnations {
   }
 
   void askAnswer(NodeStream asker, long caller, long number) {
-    if (!router.tellLateAnswer(asker, caller, number)) {
+    if (!answers.tellLateAnswer(asker, caller, number)) {
       calls.put(new Call(caller, number), asker);
     }
   }
@@ -62,7 +62,7 @@ final class FormerIncarnations {
         .entrySet()
         .removeIf(
             open ->
-                router.tellLateAnswer(
+                answers.tellLateAnswer(
                     open.getValue(), open.getKey().caller(), open.getKey().number()));
   }
 

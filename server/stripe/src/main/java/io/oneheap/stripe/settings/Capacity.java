@@ -74,6 +74,11 @@ public final class Capacity {
     return Math.max(settings.capacityBytes() / 8, Limits.OBJECT_BYTES);
   }
 
+  /** Returns the Java heap that open calls may take, with their arguments. */
+  public static long openCallBytes(ServerSettings settings) {
+    return workingBytes(settings) / 8;
+  }
+
   /** Returns how much the tasks that wait for the active's back may keep alive. */
   public static long queuedBytes(ServerSettings settings) {
     return Math.min(workingBytes(settings) / 32, MOST_QUEUED_BYTES);
