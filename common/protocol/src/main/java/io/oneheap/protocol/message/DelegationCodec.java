@@ -33,6 +33,7 @@ public final class DelegationCodec {
   private static final int TAKE_BACK = QUEUED;
   private static final int HAND_BACK = DECLINE;
   private static final int KEEP_CALL = CLAIMED;
+  private static final int SERVES = SERVE;
   private static final int BEGUN = REPLY;
 
   private DelegationCodec() {}
@@ -65,6 +66,11 @@ public final class DelegationCodec {
     @Override
     default void takeBack(long number) {
       begin(TAKE_BACK).writeVar(number);
+    }
+
+    @Override
+    default void serves(long lock) {
+      begin(SERVES).writeVar(lock);
     }
 
     @Override
@@ -101,6 +107,7 @@ public final class DelegationCodec {
       case REPLY -> to.reply(in.readFixed(), in.readVar(), in.readVar(), in.readSized());
       case DECLINE -> to.decline(in.readFixed(), in.readVar());
       case TAKE_BACK -> to.takeBack(in.readVar());
+      case SERVES -> to.serves(Ids.read(in));
       case KEEP_CALL -> to.keepCall(in.readFixed(), in.readVar());
       case CONFIRM_CALLS -> to.confirmCalls(in.readVar(), Ids.readAll(in));
       case ASK_ANSWER -> to.askAnswer(in.readFixed(), in.readVar());

@@ -45,6 +45,12 @@ public final class DelegationMessages {
      */
     void takeBack(long number);
 
+    /**
+     * Follows a welcome: this node was serving a crowd's calls on a lock, and had better go on.
+     * From level 4 on.
+     */
+    void serves(long lock);
+
     /** Answers a {@link ToNode#handBack} that has come too late. */
     void keepCall(long caller, long number);
 

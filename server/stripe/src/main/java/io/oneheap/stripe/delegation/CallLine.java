@@ -180,6 +180,12 @@ final class CallLine {
     visitsInRow = isVisit ? visitsInRow + 1 : 0;
   }
 
+  /** Makes the line busy, so that it has a home while its callers are still checking in. */
+  void comesHomeTo(NodeStream node) {
+    holderAt(node);
+    recentAnswers = Math.max(recentAnswers, 2 * MIN_WINDOW);
+  }
+
   boolean isDueAtHome() {
     return visitsInRow >= VISITS_IN_A_ROW;
   }

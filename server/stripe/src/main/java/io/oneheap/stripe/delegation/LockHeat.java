@@ -49,6 +49,10 @@ final class LockHeat {
     (isHot ? hot : warm).putAndMoveToLast(lock, nowNanos);
   }
 
+  void makeHot(long lock, long nowNanos) {
+    hot.putAndMoveToLast(lock, nowNanos);
+  }
+
   void tick(long nowNanos) {
     forgetBefore(warm, nowNanos - WARM_NANOS);
     forgetBefore(hot, nowNanos - HOT_NANOS);

@@ -51,6 +51,10 @@ final class Placement {
     return stays;
   }
 
+  void wasHot(long lock, long nowNanos) {
+    heat.makeHot(lock, nowNanos);
+  }
+
   private boolean hadBetterMove(long lock, NodeStream holder, NodeStream caller, long nowNanos) {
     return !slowHolders.isSlow(caller, nowNanos)
         && (slowHolders.isSlow(holder, nowNanos)

@@ -52,7 +52,8 @@
  * their sections. Other nodes only <i>visit</i> the lock, and after three visits in a row the home
  * passes those that still wait. Busy is 128 calls, open or answered in about the last 0.4 s, and 16
  * more for each visit in that time. A caller's node becomes the home if the holder declines its
- * call, or lacks its code, its executor or an initialised class.
+ * call, or lacks its code, its executor or an initialised class. After a change of active, or a
+ * move, the node that was serving a crowd says so and stays the home.
  *
  * <p>A node has 4,096 <i>places</i> for open calls at each stripe, and one lock takes at most half
  * of them. Further callers wait on their node, in order. So do all during the lull of a move.
