@@ -11,7 +11,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
-import io.oneheap.protocol.Lab;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.Address;
@@ -75,7 +74,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
   private volatile @Nullable Runnable onGreeting;
 
   private long reads;
-  private boolean hasNextFrame;
 
   SocketConnection(
       EventLoop loop,
@@ -174,11 +172,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
   @Override
   public long reads() {
     return reads;
-  }
-
-  @Override
-  public boolean hasNextFrame() {
-    return hasNextFrame;
   }
 
   @Override
@@ -319,62 +312,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  private final java.util.concurrent.locks.ReentrantLock polling = new java.util.concurrent.locks.ReentrantLock();
-  private ByteBuffer polled;
-  private volatile long polledAt;
-
-  private boolean isPolled() {
-    if (polled == null && Lab.after != null && bytesRead > 100_000 && frames.isBetweenFrames()) {
-      polled = ByteBuffer.allocateDirect(8 << 20);
-      Lab.poll = () -> {
-        if (System.nanoTime() - polledAt > 150_000 && polling.tryLock()) {
-          poll();
-        }
-      };
-    }
-    if (polled != null) {
-      polling.lock();
-      poll();
-    }
-    return polled != null;
-  }
-
-  private long bytesRead;
-
-  private void poll() {
-    try {
-      Lab.poller = Thread.currentThread();
-      polledAt = System.nanoTime();
-      int got = ((SocketChannel) channel.unsafe().ch()).read(polled);
-      if (got < 0) {
-        channel.close();
-      }
-      if (got > 0) {
-        reads++;
-        polled.flip();
-        while (isFramePolled()) {
-          byte[] frame = new byte[polled.getInt()];
-          polled.get(frame);
-          hasNextFrame = isFramePolled();
-          deliver(frame);
-        }
-        polled.compact();
-      }
-    } catch (IOException e) {
-      close();
-    } finally {
-      Lab.poller = null;
-      polling.unlock();
-    }
-    Lab.after.run();
-  }
-
-  private boolean isFramePolled() {
-    return polled.remaining() >= 4 && polled.remaining() - 4 >= polled.getInt(polled.position());
-  }
-
   private void deliver(byte[] frame) {
-    bytesRead += frame.length;
     if (frame.length == 0) {
       close();
     } else {
@@ -448,20 +386,12 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
       if (!isWaiting && arrived >= bytes) {
         byte[] frame = new byte[(int) bytes];
         in.skipBytes(FRAME_HEADER_BYTES).readBytes(frame);
-        hasNextFrame = beginsWithSmallFrame(in);
         try {
           deliver(frame);
         } catch (RuntimeException e) {
           context.fireExceptionCaught(e); // The superclass would blame the peer.
         }
       }
-    }
-
-    /** A large frame may have to wait. */
-    private static boolean beginsWithSmallFrame(ByteBuf in) {
-      int arrived = in.readableBytes() - FRAME_HEADER_BYTES;
-      return arrived >= 0
-          && in.getUnsignedInt(in.readerIndex()) <= Math.min(arrived, LARGE_FRAME_BYTES - 1);
     }
 
     private boolean mustWait(long bytes, int arrived) {
@@ -524,7 +454,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
       return new DelegatingHandle(super.newHandle()) {
         @Override
         public ByteBuf allocate(ByteBufAllocator memory) {
-          if (isPolled() || isReadAhead()) {
+          if (isReadAhead()) {
             return Unpooled.EMPTY_BUFFER;
           }
           return onGreeting == null ? super.allocate(memory) : memory.ioBuffer(GREETING_BYTES);

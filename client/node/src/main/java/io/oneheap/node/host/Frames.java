@@ -8,7 +8,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import io.oneheap.protocol.Lab;
 
 /**
  * The network as the core sees it. Events come under the mutex, and writes wait until it is free.
@@ -61,7 +60,6 @@ final class Frames implements Network {
 
   private final class Socket implements Connection {
     private final Connection real;
-    private final java.util.ArrayDeque<byte[]> arrived = new java.util.ArrayDeque<>();
 
     Socket(Address address, Listener listener) {
       real =
@@ -78,21 +76,11 @@ final class Frames implements Network {
 
                 @Override
                 public void received(Connection connection, byte[] frame) {
-                  arrived.add(frame);
-                  if (!connection.hasNextFrame() || !Lab.is(Lab.FRAMES_TOGETHER)) {
-                    core.execute(this::deliver);
-                  }
-                }
-
-                private void deliver() {
-                  for (byte[] frame; (frame = arrived.poll()) != null; ) {
-                    listener.received(Socket.this, frame);
-                  }
+                  core.execute(() -> listener.received(Socket.this, frame));
                 }
 
                 @Override
                 public void closed(Connection connection) {
-                  core.execute(this::deliver);
                   core.execute(() -> writes.add(() -> busyPings.remove(Socket.this.real)));
                   core.execute(() -> listener.closed(Socket.this));
                 }

@@ -2,7 +2,6 @@ package io.oneheap.node.host;
 
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import io.oneheap.protocol.Lab;
 
 /**
  * The lock under which a node's core runs. It is held for a microsecond or two, and sleeping for it
@@ -28,30 +27,6 @@ final class Mutex {
 
   /** Set once that spin has been in vain. The holder may need a carrier, so no others spin. */
   private volatile boolean isHeldLong;
-
-  private final java.util.Queue<Thread> sleepers = new java.util.concurrent.ConcurrentLinkedQueue<>();
-  private volatile Thread firstSleeper;
-  private final java.util.function.BooleanSupplier isWaitedFor;
-
-  Mutex() {
-    this(() -> false);
-  }
-
-  Mutex(java.util.function.BooleanSupplier isWaitedFor) {
-    this.isWaitedFor = isWaitedFor;
-  }
-
-  void wakeNext() {
-    Thread next = firstSleeper;
-    if (next != null) {
-      firstSleeper = null;
-    } else {
-      next = sleepers.poll();
-    }
-    if (next != null) {
-      LockSupport.unpark(next);
-    }
-  }
 
   void lock() {
     if (!tryLock(false) && !(Carriers.unmountsInAnyWait() && spinOnCarrier())) {
@@ -112,27 +87,6 @@ final class Mutex {
     for (long tries = 0; !tryLock(first); tries++) {
       if (tries < SPINS) {
         Thread.onSpinWait();
-      } else if (tries == SPINS && Lab.is(Lab.HOLDER_SPINS) && !first && isWaitedFor.getAsBoolean()) {
-        long start = System.nanoTime();
-        while (held.get() && System.nanoTime() - start < 300_000) {
-          Thread.onSpinWait();
-        }
-      } else if (Lab.is(Lab.MUTEX_SLEEPS)) {
-        if (first) {
-          isReserved = true;
-          firstSleeper = Thread.currentThread();
-        } else {
-          sleepers.add(Thread.currentThread());
-        }
-        if (held.get() || (!first && isReserved)) {
-          Carriers.nap(LONGEST_NAP_NANOS);
-        }
-        if (first) {
-          firstSleeper = null;
-        } else {
-          sleepers.remove(Thread.currentThread());
-        }
-        interrupted |= Thread.interrupted();
       } else if (tries < SPINS + YIELDS) {
         Carriers.giveWay();
       } else {

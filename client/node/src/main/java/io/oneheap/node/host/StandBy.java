@@ -1,7 +1,6 @@
 package io.oneheap.node.host;
 
 import io.oneheap.node.object.Waiter;
-import io.oneheap.protocol.Lab;
 
 /**
  * Keeps one of a turn's next threads awake, since waking it would take longer than most sections.
@@ -18,7 +17,7 @@ final class StandBy {
 
   /** Polls for a wake-up that is about to come. Returns false if the thread should sleep for it. */
   static boolean forWakeUp(Waiter waiter) {
-    if (!waiter.standsBy || Lab.is(Lab.NO_STAND_BY)) {
+    if (!waiter.standsBy) {
       return false;
     }
     long limitNanos = Carriers.mayPin() ? PINNED_LIMIT_NANOS : LIMIT_NANOS;

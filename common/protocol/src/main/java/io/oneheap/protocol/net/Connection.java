@@ -35,14 +35,6 @@ public interface Connection {
   }
 
   /**
-   * Returns whether another frame has arrived with the one that is being delivered. Then that, or
-   * the close, follows with no wait. Only the listener may ask.
-   */
-  default boolean hasNextFrame() {
-    return false;
-  }
-
-  /**
    * Closes this end without waiting. Frames that the network has already taken still arrive. The
    * listener may yet hear of frames received before, and is told of the close later.
    */
