@@ -17,6 +17,7 @@ final class Frames implements Network {
 
   private final Network network;
   private final Executor core;
+  private final Arrivals arrivals;
   private final Breakdown breakdown;
 
   /** Filled in order under the mutex, and emptied outside it. */
@@ -24,10 +25,11 @@ final class Frames implements Network {
 
   private final AtomicBoolean isWriting = new AtomicBoolean();
 
-  /** {@code core} runs an event under the mutex. */
-  Frames(Network network, Executor core, Breakdown breakdown) {
+  /** {@code core} runs an event under the mutex, after the {@code arrivals}. */
+  Frames(Network network, Executor core, Arrivals arrivals, Breakdown breakdown) {
     this.network = network;
     this.core = core;
+    this.arrivals = arrivals;
     this.breakdown = breakdown;
   }
 
@@ -76,7 +78,7 @@ final class Frames implements Network {
 
                 @Override
                 public void received(Connection connection, byte[] frame) {
-                  core.execute(() -> listener.received(Socket.this, frame));
+                  arrivals.add(() -> listener.received(Socket.this, frame), frame.length);
                 }
 
                 @Override

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 
 class FramesTest {
   private final List<Socket> sockets = new ArrayList<>();
-  private final Frames frames = new Frames(this::dial, Runnable::run, new Breakdown());
+  private final Frames frames =
+      new Frames(this::dial, Runnable::run, new Arrivals(() -> {}, Runnable::run), new Breakdown());
 
   @Test
   void aBusyPingNeverPassesAGreeting() {
