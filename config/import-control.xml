@@ -275,7 +275,7 @@
         <allow pkg="io\.oneheap\.node\.(object|section|engine\.(link|cache|conflicts|locks|commit))" regex="true"/>
       </subpackage>
       <subpackage name="tasks">
-        <allow pkg="io\.oneheap\.node\.(object|section|engine\.(link|cache|moments|tasks))" regex="true"/>
+        <allow pkg="io\.oneheap\.node\.(object|section|engine\.(link|cache|locks|moments|tasks))" regex="true"/>
       </subpackage>
       <subpackage name="sections">
         <allow pkg="io\.oneheap\.node\.(object|section|engine\.(link|cache|conflicts|locks|moments|commit|tasks|sections))" regex="true"/>

@@ -3,6 +3,7 @@ package io.oneheap.node.api;
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.engine.core.NodeCore;
+import io.oneheap.node.engine.locks.DeadlockClock;
 import io.oneheap.node.host.CoreRunner;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class BodyLocks {
   private static final int PATIENCE_SECONDS = 5;
-  private static final long SECOND_NANOS = 1_000_000_000;
+  private static final long AWAKE = -1;
+  private static final long LOOK_NANOS = 500_000_000;
   private static final long GLANCE_NANOS = 20_000_000;
 
   private BodyLocks() {}
@@ -34,9 +36,9 @@ final class BodyLocks {
       return true;
     }
     Supplier<@Nullable Boolean> attempt = () -> core.acquire(strand, lock, mode) ? true : null;
-    int seconds = 0;
-    while (runner.blockFor(attempt, strand, SECOND_NANOS) == null) {
-      seconds = countSecond(runner, strand, lock, seconds);
+    long sleptSince = AWAKE;
+    while (runner.blockFor(attempt, strand, LOOK_NANOS) == null) {
+      sleptSince = lookAtBody(runner, strand, lock, sleptSince);
     }
     return true;
   }
@@ -45,29 +47,14 @@ final class BodyLocks {
   static boolean acquireWhileKept(
       Node node, CoreRunner runner, Strand strand, Handle lock, Mode mode)
       throws InterruptedException {
-    int seconds = 0;
+    long sleptSince = AWAKE;
     while (mayBlock(strand) && runner.call(() -> strand.parents.any(body -> body.holds(lock)))) {
-      if (node.acquire(strand, lock, mode, SECOND_NANOS)) {
+      if (node.acquire(strand, lock, mode, LOOK_NANOS)) {
         return true;
       }
-      seconds = countSecond(runner, strand, lock, seconds);
+      sleptSince = lookAtBody(runner, strand, lock, sleptSince);
     }
     return false;
-  }
-
-  static boolean acquireUnlessStuck(CoreRunner runner, Strand strand, Handle lock) {
-    NodeCore core = runner.core();
-    Supplier<@Nullable Boolean> attempt =
-        () -> core.acquire(strand, lock, Mode.WRITE) ? true : null;
-    int seconds = 0;
-    while (runner.blockFor(attempt, strand, SECOND_NANOS) == null) {
-      seconds = runner.call(() -> areAllServing(core)) ? seconds + 1 : 0;
-      if (seconds == PATIENCE_SECONDS) {
-        runner.run(() -> core.cancel(strand, lock));
-        return false;
-      }
-    }
-    return true;
   }
 
   /** Waits for a write lock, and keeps its place in the queue while it looks for a way out. */
@@ -118,20 +105,18 @@ final class BodyLocks {
     return false;
   }
 
-  private static boolean areAllServing(NodeCore core) {
-    return core.memberships().areServing(core.memberships().everyStripe());
-  }
-
-  /** Returns for how long the body has now slept with the lock, or throws if that is too long. */
-  private static int countSecond(CoreRunner runner, Strand strand, Handle lock, int seconds) {
-    // In an outage, the body may be waiting for the servers.
-    if (!runner.call(
-        () -> areAllServing(runner.core()) && strand.parents.any(body -> sleepsWith(body, lock)))) {
-      return 0;
-    } else if (seconds + 1 == PATIENCE_SECONDS) {
+  /** Returns since when the body has slept with the lock, or throws if that is too long. */
+  private static long lookAtBody(CoreRunner runner, Strand strand, Handle lock, long sleptSince) {
+    if (!runner.call(() -> strand.parents.any(body -> sleepsWith(body, lock)))) {
+      return AWAKE;
+    }
+    long now = runner.call(runner.core().deadlocks()::now);
+    if (sleptSince == AWAKE) {
+      return now;
+    } else if (now - sleptSince >= PATIENCE_SECONDS * DeadlockClock.TICKS_PER_SECOND) {
       throw runner.call(() -> giveUp(runner.core(), strand, lock));
     }
-    return seconds + 1;
+    return sleptSince;
   }
 
   /** A wait that has a time limit ends by itself. */

@@ -42,6 +42,9 @@ public final class Waiter {
   /** When it last knew that a thread was using the lock that it waits for, or began to wait. */
   public long holderSeenNanos;
 
+  /** Set while it waits for a lock only unless another thread keeps that. */
+  public @Nullable KeeperWait keeperWait;
+
   /** The lock that it last queued for, and since when, for operators. */
   public @Nullable Handle awaited;
 

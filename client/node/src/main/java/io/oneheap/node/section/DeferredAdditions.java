@@ -27,7 +27,14 @@ public final class DeferredAdditions {
    */
   public record Addition(Handle lock, Runnable call, BooleanSupplier changesNothing) {}
 
+  /** How long their thread may sleep or spin, before it is taken to be waiting for a reply. */
   private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** No round of a loop counts for more, since the thread may have been paused in it. */
+  private static final long MAX_ROUND_NANOS = LIMIT_NANOS / 20;
+
+  /** Bounds their memory, where a loop adds to the same few counters. */
+  private static final int MAX_CALLS = 1 << 18;
 
   /** Their batch needs all their locks at once. */
   private static final int MAX_LOCKS = 1024;
@@ -38,7 +45,12 @@ public final class DeferredAdditions {
   private @Nullable List<Addition> additions;
   private @Nullable Consumer<List<Addition>> maker;
   private Set<Handle> locks = Set.of();
-  private long sinceNanos;
+  private long idleNanos;
+
+  /** Whether the thread has looked at a clock since its last addition, and when. */
+  private boolean hasLooked;
+
+  private long lookedAtNanos;
 
   /** Returns false if it is sure that the current thread has none. */
   public static boolean mayExist() {
@@ -54,14 +66,15 @@ public final class DeferredAdditions {
   }
 
   /** Puts one off, until {@code maker} is given them all. */
-  public void add(Addition addition, Consumer<List<Addition>> maker, long nowNanos) {
+  public void add(Addition addition, Consumer<List<Addition>> maker) {
     if (additions == null) {
       this.maker = maker;
       additions = new ArrayList<>(2);
       locks = new HashSet<>(4);
-      sinceNanos = nowNanos;
+      idleNanos = 0;
       count(1);
     }
+    hasLooked = false;
     additions.add(addition);
     locks.add(addition.lock);
   }
@@ -71,8 +84,8 @@ public final class DeferredAdditions {
   }
 
   /** Returns whether one more may wait. */
-  public boolean haveRoom(long nowNanos) {
-    return nanosLeft(nowNanos) > 0 && locks.size() < MAX_LOCKS;
+  public boolean haveRoom() {
+    return additions == null || (additions.size() < MAX_CALLS && locks.size() < MAX_LOCKS);
   }
 
   /** Returns the set of the stripes of their locks. */
@@ -84,9 +97,26 @@ public final class DeferredAdditions {
     return stripes;
   }
 
-  /** Returns how much longer they may wait. */
-  public long nanosLeft(long nowNanos) {
-    return additions == null ? LIMIT_NANOS : LIMIT_NANOS - (nowNanos - sinceNanos);
+  /**
+   * Precedes a sleep, or with no time a look at a clock or a round of a loop that waits. Returns
+   * whether they must be saved first. The time between two looks counts as spinning, unless the
+   * thread has made an addition or waited for the heap meanwhile.
+   */
+  public boolean areDueBefore(long sleepNanos, long nowNanos, Stall stall) {
+    if (additions == null) {
+      return false;
+    } else if (sleepNanos >= LIMIT_NANOS) {
+      return true;
+    }
+    long sleep = Math.max(0, sleepNanos);
+    long round = hasLooked ? nowNanos - lookedAtNanos : 0; // Negative ahead of a counted sleep.
+    if (round > 0 && stall.sinceNanos() - lookedAtNanos < 0) {
+      idleNanos += Math.min(round, MAX_ROUND_NANOS);
+    }
+    idleNanos += sleep;
+    hasLooked = true;
+    lookedAtNanos = nowNanos + Math.max(sleep, -round);
+    return idleNanos >= LIMIT_NANOS;
   }
 
   /** Makes them, and saves them in one batch with the strand's drafts. */

@@ -30,7 +30,8 @@ public final class DraftWait {
     }
   }
 
-  public long sinceTick;
+  /** When it began to wait for a signalled write, on the clock for deadlocks, or -1. */
+  public long requiredSince = -1;
 
   /** What the read is asleep for, if that is drafts. */
   public @Nullable Awaited blockedBy;
@@ -42,8 +43,4 @@ public final class DraftWait {
   public @Nullable Awaited drafts;
   public @Nullable Batch batch;
   public boolean isPastDrafts;
-
-  public DraftWait(long sinceTick) {
-    this.sinceTick = sinceTick;
-  }
 }

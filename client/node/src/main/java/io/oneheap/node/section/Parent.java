@@ -20,8 +20,8 @@ public final class Parent {
     /** Set if an atomic body has ended well, and left nothing to publish. */
     boolean isEmpty;
 
-    /** For how many of the node's ticks a task has waited for these to be published. */
-    public int ticksAwaited;
+    /** When a task first waited for these to be published, on the clock for deadlocks, or -1. */
+    public long awaitedSince = -1;
 
     /** How many open atomic bodies could undo these. */
     private int depth;

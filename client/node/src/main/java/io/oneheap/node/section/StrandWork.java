@@ -53,6 +53,13 @@ public final class StrandWork {
     return strand.additions;
   }
 
+  /** Precedes a sleep, or with no time a look at a clock or a round of a loop that waits. */
+  public void saveAdditionsIfDue(long sleepNanos) {
+    if (strand.additions.areDueBefore(sleepNanos, System.nanoTime(), strand.stall)) {
+      strand.additions.save();
+    }
+  }
+
   /** Gives the saving of its additions the limit of the timed call that follows. Null ends that. */
   public void limitAdditions(@Nullable Patience limit) {
     strand.stall.limitOfAdditions = limit;

@@ -53,9 +53,9 @@
  *   <li>before it takes or leaves another lock, hands over a task, or waits;
  *   <li>before output, or a call into a library, but for a line to {@code System.out} or {@code
  *       System.err}, and a logger or a meter;
- *   <li>1 s after the first addition, at its next sleep, look at a clock or round of a loop that
- *       waits. A sleep that would pass that time saves first;
- *   <li>once they have 1,024 keys, or about 8 MiB of new values.
+ *   <li>once it has spent 1 s asleep, or in a loop that waits or watches a clock. A sleep that
+ *       would pass that time saves first. A pause, or a wait for the heap, does not count;
+ *   <li>once they are 262,144 calls, or have 1,024 keys or about 8 MiB of new values.
  * </ul>
  *
  * <p>A {@code putIfAbsent}, {@code add} or {@code remove} that finds nothing to change locks no key

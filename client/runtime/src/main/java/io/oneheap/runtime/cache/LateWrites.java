@@ -1,7 +1,6 @@
 package io.oneheap.runtime.cache;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.api.Node;
@@ -38,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LateWrites {
   /** A result that only fills a miss is not worth a longer wait. */
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1000);
+  private static final int PATIENCE_SECONDS = 1;
 
   private final Node node = Shared.node();
   private final BucketMap<Object, Cached<Object>> entries;
@@ -178,7 +177,7 @@ final class LateWrites {
 
   private <T> Optional<T> unlessKept(Handle lock, Supplier<T> work) {
     Strand strand = node.strand();
-    if (!node.lookUps.acquireUnlessKept(strand, lock, Mode.WRITE, PATIENCE_NANOS)) {
+    if (!node.lookUps.acquireUnlessKept(strand, lock, Mode.WRITE, PATIENCE_SECONDS)) {
       return Optional.empty();
     }
     try {

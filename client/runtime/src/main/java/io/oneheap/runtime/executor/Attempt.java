@@ -43,6 +43,7 @@ final class Attempt {
 
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(100);
   private static final long LAST_PATIENCE_NANOS = SECONDS.toNanos(1);
+  private static final int KEPT_SECONDS = 1;
   private static final long FIRST_PAUSE_NANOS = MILLISECONDS.toNanos(10);
   private static final int MOST_DOUBLINGS = 8;
 
@@ -103,7 +104,7 @@ final class Attempt {
       long shipped = run.sheet.isOwn || failures.hasJustLeft(run) ? IN_PLACE : ship(runLock);
       if (shipped != IN_PLACE) {
         return shipped;
-      } else if (!node.lookUps.acquireUnlessKept(
+      } else if (!node.lookUps.acquireUnlessSlow(
           strand, job.handle(), Mode.WRITE, PATIENCE_NANOS)) {
         return PATIENCE_NANOS;
       } else if (!isAwaitedOnceSaved(strand)) {
@@ -266,7 +267,7 @@ final class Attempt {
 
   private void end(Runnable change) {
     Strand strand = node.strand();
-    if (!node.lookUps.acquireUnlessKept(strand, job.handle(), Mode.WRITE, LAST_PATIENCE_NANOS)) {
+    if (!node.lookUps.acquireUnlessKept(strand, job.handle(), Mode.WRITE, KEPT_SECONDS)) {
       failures.repeats(job.task(), "Another thread kept its future locked.");
       throw new Undo(null);
     }

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * way</i>, and a writer that finds that taken lets the gate go.
  */
 final class WritersGate {
+  /** A thread that keeps the gate for this long is taken to be waiting for the body. */
+  private static final int STUCK_SECONDS = 5;
+
   private final Node node = Shared.node();
   private final Strand strand = node.strand();
   private final Handle gate;
@@ -118,7 +121,7 @@ final class WritersGate {
       throws E {
     return strand.hasTimeLimit()
         ? attempt.take(node, taker, handle, Mode.WRITE)
-        : node.blocks.acquireUnlessStuck(taker, handle);
+        : node.lookUps.acquireUnlessKept(taker, handle, Mode.WRITE, STUCK_SECONDS);
   }
 
   /** Returns the lock that a writer holds from when it has given way until it is served. */

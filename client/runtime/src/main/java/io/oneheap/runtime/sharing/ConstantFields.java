@@ -51,7 +51,7 @@ public final class ConstantFields {
     Class<?> declarer = field.getDeclaringClass();
     Thread started =
         runnerOf(declarer) == null && holdsOnlyReadLocks() ? startInitializer(field) : null;
-    for (long stuckNanos = 0; stuckNanos < PATIENCE.toNanos(); ) {
+    for (Duration stuck = Duration.ZERO; stuck.compareTo(PATIENCE) < 0; ) {
       Thread runner = runnerOf(declarer);
       if (runner == null && started != null && started.isAlive()) {
         runner = started;
@@ -60,10 +60,10 @@ public final class ConstantFields {
       if (made != null || runner == null || runner == Thread.currentThread()) {
         return made;
       }
-      long before = System.nanoTime();
+      Duration before = Shared.node().lookUps.deadlockTime();
       LockSupport.parkNanos(POLL_NANOS);
-      if (runner.getState() != Thread.State.RUNNABLE && !Shared.node().lookUps.isAnyStripeAway()) {
-        stuckNanos += System.nanoTime() - before;
+      if (runner.getState() != Thread.State.RUNNABLE) {
+        stuck = stuck.plus(Shared.node().lookUps.deadlockTime().minus(before));
       }
     }
     throw refusal(

@@ -7,6 +7,12 @@ import java.util.List;
 
 /** The messages about grants and recalls. */
 public final class LockMessages {
+  /**
+   * The probe with this number plus <i>n</i> asks whether a thread has kept the lock for <i>n</i>
+   * seconds. A node of release 0.3.0 answers it as any other.
+   */
+  public static final int FIRST_KEPT_PROBE = Integer.MAX_VALUE - 15;
+
   private LockMessages() {}
 
   /** From a node to a server. */

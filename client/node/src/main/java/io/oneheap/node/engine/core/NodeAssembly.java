@@ -126,7 +126,7 @@ final class NodeAssembly {
     CallCheck callCheck = new CallCheck(memberships, cache, copies, recent);
     conflicts = new Conflicts(cache, copies, recent, callCheck);
     grants = new Grants(memberships, cache, occupants, changes, clock, this::servesCalls);
-    locks = new Locks(memberships, grants, occupants, dependents, changes);
+    locks = new Locks(memberships, grants, occupants, stalls, dependents, changes);
     drafting = new Drafting(copies);
     Results results =
         new Results(memberships, copies, locks, drafting, dependents, recent, conflicts);
@@ -141,8 +141,9 @@ final class NodeAssembly {
     scans = new Scans(memberships, cache, lots, moments);
     gcReporter = new GcReporter(memberships, cache, environment.collector(), this::letGo);
     revalidation = new Revalidation(memberships, cache.handles, stalls);
-    taskOrder = new TaskOrder(checks);
-    draftWaits = new DraftWaits(memberships, checks, copies, moments, occupants.strands());
+    taskOrder = new TaskOrder(checks, locks.deadlocks);
+    draftWaits =
+        new DraftWaits(memberships, checks, copies, moments, locks.deadlocks, occupants.strands());
     taskMoments = new TaskMoments(checks, moments, dependents, draftWaits);
     sections =
         new Sections(memberships, checks, stalls, cache, locks, batches, drafting, taskOrder);
@@ -305,6 +306,7 @@ final class NodeAssembly {
       recent.tick();
       hotLocks.tick(clock.getAsLong());
     }
+    locks.deadlocks.tick();
     taskOrder.tick();
     taskMoments.tick();
     draftWaits.tick();

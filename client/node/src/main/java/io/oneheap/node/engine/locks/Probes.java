@@ -4,21 +4,55 @@ import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Lock;
 import io.oneheap.node.object.Ticks;
 import io.oneheap.node.object.Waiter;
+import io.oneheap.protocol.message.LockMessages;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
-/** Asks whether a thread on another node is using a lock that this node has requested. */
+/** Asks whether a thread on another node is using a lock, and answers the same for other nodes. */
 public final class Probes {
   /** A timed try waits this much longer for a lock that is neither used nor granted. */
   private static final long UNANSWERED_TICKS = 10_000_000_000L / Ticks.NANOS;
 
+  static final int MAX_KEPT_SECONDS = Integer.MAX_VALUE - LockMessages.FIRST_KEPT_PROBE;
+
   private final Memberships memberships;
+  private final Grants grants;
+  private final DeadlockClock deadlocks;
   private final Set<Waiter> trying = new LinkedHashSet<>();
   private final Set<Lock> askedInTick = new LinkedHashSet<>();
   private int lastNumber;
 
-  Probes(Memberships memberships) {
+  Probes(Memberships memberships, Grants grants, DeadlockClock deadlocks) {
     this.memberships = memberships;
+    this.grants = grants;
+    this.deadlocks = deadlocks;
+  }
+
+  /** The recall came first. A grant that only waits for a save will answer by its return. */
+  public void onProbe(long id, long ticket) {
+    Lock lock = grants.find(id);
+    int seconds = keptSeconds((int) ticket);
+    if (lock != null
+        && lock.isKeptByThreads()
+        && (seconds <= 0 || deadlocks.isKept(lock, seconds))) {
+      lock.foundTaken(memberships.nowMicros());
+      grants.linkOf(lock).send(stripe -> stripe.busy(id, ticket));
+    }
+  }
+
+  public void onBusy(long id, int number) {
+    Lock lock = grants.find(id);
+    int seconds = keptSeconds(number);
+    for (Waiter waiter : lock == null ? List.<Waiter>of() : lock.waiters()) {
+      waiter.holderSeenNanos = memberships.nowNanos();
+      if (seconds >= 0) {
+        deadlocks.onKept(waiter, seconds);
+      } else if (waiter.probeNumber != 0 && waiter.probeNumber <= number) {
+        waiter.heardBusy = true;
+        waiter.wake();
+      }
+    }
   }
 
   /** Asks for a thread that only tries the lock. */
@@ -55,8 +89,26 @@ public final class Probes {
     return waiter.probeTicks >= UNANSWERED_TICKS;
   }
 
+  /**
+   * Asks whether a thread has kept a lock for this long, unless that would replace a try's probe.
+   */
+  static void askIfKept(Memberships memberships, Lock lock, int seconds) {
+    for (Waiter waiter : lock.waiters()) {
+      if (waiter.probes) {
+        return;
+      }
+    }
+    int number = LockMessages.FIRST_KEPT_PROBE + seconds;
+    memberships.get(lock.stripe).link.send(stripe -> stripe.probe(lock.handle.id(), number));
+  }
+
+  /** Returns the seconds that a probe asks about. That is negative for a try's. */
+  private static int keptSeconds(int number) {
+    return number - LockMessages.FIRST_KEPT_PROBE;
+  }
+
   private int send(Lock lock) {
-    lastNumber = lastNumber % Integer.MAX_VALUE + 1;
+    lastNumber = lastNumber % (LockMessages.FIRST_KEPT_PROBE - 1) + 1;
     memberships.get(lock.stripe).link.send(stripe -> stripe.probe(lock.handle.id(), lastNumber));
     return lastNumber;
   }

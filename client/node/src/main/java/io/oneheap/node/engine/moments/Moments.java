@@ -5,6 +5,7 @@ import static io.oneheap.node.section.ReadView.NOT_OPEN;
 import io.oneheap.HeapException;
 import io.oneheap.node.engine.cache.Cache;
 import io.oneheap.node.engine.cache.Copies;
+import io.oneheap.node.engine.link.Lease;
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.engine.link.Timeline;
@@ -52,6 +53,9 @@ public final class Moments {
   private long lastNumber;
   private long tickedAtNanos;
 
+  /** When the JVM last went on after a long pause, which is not to count as a call's age. */
+  private long resumedAtNanos;
+
   public Moments(Memberships memberships, Cache cache, Copies copies, SectionChecks checks) {
     this.memberships = memberships;
     this.cache = cache;
@@ -60,11 +64,15 @@ public final class Moments {
     latestStampQueries = new LatestStampQueries(memberships, () -> ++lastNumber);
     rechecks = new Rechecks(memberships, cache, copies);
     paused = new PausedMoments(memberships, TimeUnit.SECONDS.toNanos(MAX_CALL_SECONDS));
+    tickedAtNanos = memberships.nowNanos();
+    resumedAtNanos = tickedAtNanos;
     tick();
   }
 
   public void tick() {
-    tickedAtNanos = memberships.nowNanos();
+    long nowNanos = memberships.nowNanos();
+    resumedAtNanos = nowNanos - tickedAtNanos > Lease.AWAY_NANOS ? nowNanos : resumedAtNanos;
+    tickedAtNanos = nowNanos;
     latestStampQueries.tick();
     paused.tick(tickedAtNanos);
   }
@@ -231,7 +239,8 @@ public final class Moments {
   private void limitAge(Strand strand, Handle handle) {
     ReadView view = strand.readView();
     if (view.isInCall()
-        && tickedAtNanos - view.openedNanos > TimeUnit.SECONDS.toNanos(MAX_CALL_SECONDS)
+        && Math.min(tickedAtNanos - view.openedNanos, tickedAtNanos - resumedAtNanos)
+            > TimeUnit.SECONDS.toNanos(MAX_CALL_SECONDS)
         && showsPast(strand, handle)) {
       strand.restartMoment();
       throw checks.fail(strand, () -> MomentFailures.tooOld(MAX_CALL_SECONDS));

@@ -4,6 +4,7 @@ import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.engine.cache.Copies;
 import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.engine.locks.DeadlockClock;
 import io.oneheap.node.engine.moments.Moments;
 import io.oneheap.node.object.Batch;
 import io.oneheap.node.object.Edit;
@@ -29,9 +30,10 @@ import org.jspecify.annotations.Nullable;
  * reads one wait until it is saved or dropped.
  *
  * <p>The block may be waiting for the reader, so each wait has a limit. A reader that the block has
- * signalled must not get the old value, and throws after 5 s. Any other may have been told in a way
- * that the node cannot see, or not at all, and gets the saved value after 1 s. Either stops at once
- * if it finds a deadlock. Ticks measure the waits, so that a pause of the JVM does not count.
+ * signalled must not get the old value, and throws after 5 s on the {@link DeadlockClock}. Any
+ * other may have been told in a way that the node cannot see, or not at all, and gets the saved
+ * value after 1 s. Either stops at once if it finds a deadlock. Ticks measure the waits, so that a
+ * pause of the JVM does not count.
  */
 public final class DraftWaits {
   private static final long PATIENCE_TICKS = 1_000_000_000 / Ticks.NANOS;
@@ -46,6 +48,7 @@ public final class DraftWaits {
   private final SectionChecks checks;
   private final Copies copies;
   private final Moments moments;
+  private final DeadlockClock clock;
   private final List<Strand> writers;
   private long tick = 1;
 
@@ -55,11 +58,13 @@ public final class DraftWaits {
       SectionChecks checks,
       Copies copies,
       Moments moments,
+      DeadlockClock clock,
       List<Strand> writers) {
     this.memberships = memberships;
     this.checks = checks;
     this.copies = copies;
     this.moments = moments;
+    this.clock = clock;
     this.writers = writers;
   }
 
@@ -135,11 +140,8 @@ public final class DraftWaits {
       return true;
     } else if (writer != null && writes.isDraft(handle, slot)) {
       DraftWait wait = waitOf(reader);
-      if (!memberships.areServing(memberships.everyStripe())) {
-        // The block, or whoever it waits for, may need any stripe. An outage has its own limit.
-        wait.sinceTick = tick;
-      }
-      if (tick - wait.sinceTick >= SIGNALLED_TICKS || !sleeps(reader, writer, true)) {
+      wait.requiredSince = wait.requiredSince < 0 ? clock.now() : wait.requiredSince;
+      if (clock.now() - wait.requiredSince >= SIGNALLED_TICKS || !sleeps(reader, writer, true)) {
         throw checks.fail(reader, DraftWaits::blockGoesOn);
       }
       return false;
@@ -277,7 +279,7 @@ public final class DraftWaits {
 
   private DraftWait waitOf(Strand reader) {
     if (reader.draftWait == null) {
-      reader.draftWait = new DraftWait(tick);
+      reader.draftWait = new DraftWait();
     }
     return reader.draftWait;
   }

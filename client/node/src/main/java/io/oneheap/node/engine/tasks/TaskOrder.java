@@ -3,12 +3,12 @@ package io.oneheap.node.engine.tasks;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
-import io.oneheap.node.object.Ticks;
+import io.oneheap.node.engine.locks.DeadlockClock;
 import io.oneheap.node.section.Parent;
 import io.oneheap.node.section.SectionChecks;
 import io.oneheap.node.section.Strand;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
  * Keeps a task from publishing ahead of the drafts that it has read. It waits for them, but not for
@@ -16,12 +16,14 @@ import java.util.Map;
  */
 public final class TaskOrder {
   private static final int PATIENCE_SECONDS = 2;
-  private static final long PATIENCE_TICKS = PATIENCE_SECONDS * 1_000_000_000L / Ticks.NANOS;
+  private static final long PATIENCE_TICKS = PATIENCE_SECONDS * DeadlockClock.TICKS_PER_SECOND;
 
-  private final Map<Strand, Parent.WriteSet> waiting = new LinkedHashMap<>();
+  private final Set<Strand> waiting = new LinkedHashSet<>();
   private final SectionChecks checks;
+  private final DeadlockClock clock;
 
-  public TaskOrder(SectionChecks checks) {
+  public TaskOrder(SectionChecks checks, DeadlockClock clock) {
+    this.clock = clock;
     this.checks = checks;
   }
 
@@ -32,10 +34,12 @@ public final class TaskOrder {
       return true;
     } else if (read.isLost()) {
       throw checks.fail(strand, TaskOrder::lost);
-    } else if (read.ticksAwaited >= PATIENCE_TICKS) {
+    } else if (read.awaitedSince < 0) {
+      read.awaitedSince = clock.now();
+    } else if (clock.now() - read.awaitedSince >= PATIENCE_TICKS) {
       throw checks.fail(strand, TaskOrder::ahead);
     }
-    waiting.put(strand, read);
+    waiting.add(strand);
     return false;
   }
 
@@ -43,7 +47,7 @@ public final class TaskOrder {
   public void published(Strand strand) {
     if (strand.asParent != null) {
       strand.asParent.published(strand.dependencies.newestUnsettled());
-      waiting.keySet().forEach(Strand::wake);
+      waiting.forEach(Strand::wake);
     }
   }
 
@@ -95,13 +99,10 @@ public final class TaskOrder {
     }
   }
 
-  /** Ticks measure the wait, so that a pause of the JVM does not count. */
+  /** Has each waiting task look at its limit. */
   public void tick() {
-    if (!waiting.isEmpty()) {
-      waiting.values().stream().distinct().forEach(drafts -> drafts.ticksAwaited++);
-      waiting.keySet().forEach(Strand::wake);
-      waiting.clear();
-    }
+    waiting.forEach(Strand::wake);
+    waiting.clear();
   }
 
   private static HeapException ahead() {

@@ -48,12 +48,13 @@
  * <h2>Other readers</h2>
  *
  * <p>The block may be waiting for the reader, so a wait has a limit. It also ends once the node
- * sees a deadlock.
+ * sees a deadlock. No limit that ends in an exception counts a pause, an outage or a wait for a
+ * dead node's locks: see {@link io.oneheap.node.engine.locks.DeadlockClock}.
  *
  * <table>
  * <tr><th>The reader <th>Waits up to <th>And then
  * <tr><td>Has had a <i>signal</i> from the block since the write
- *     <td>5 s, not counting an outage of any stripe
+ *     <td>5 s
  *     <td>Throws {@code UnshareableException}. Hand the work over as a task, or signal after the
  *         block
  * <tr><td>Has not

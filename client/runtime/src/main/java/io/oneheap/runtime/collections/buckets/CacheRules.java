@@ -104,7 +104,7 @@ public final class CacheRules<V> {
   private boolean isHeld(Handle lock) {
     Node node = map.contents.node();
     Strand probe = node.newStrand();
-    boolean isFree = node.lookUps.acquireUnlessKept(probe, lock, Mode.READ, PROBE_NANOS);
+    boolean isFree = node.lookUps.acquireUnlessSlow(probe, lock, Mode.READ, PROBE_NANOS);
     if (isFree) {
       node.releaseUnchanged(probe, lock);
     }

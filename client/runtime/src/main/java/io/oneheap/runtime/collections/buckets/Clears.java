@@ -21,7 +21,6 @@ import io.oneheap.runtime.jvm.Background;
 import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.ThreadLocks;
 import io.oneheap.runtime.shipping.Traps;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -42,10 +41,8 @@ import java.util.OptionalLong;
  * its entry until the body has ended.
  */
 final class Clears<V> {
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
-
-  /** Outlasts the lease of a dead node that has a count's grant. */
-  private static final long DEADLOCK_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final int PATIENCE_SECONDS = 1;
+  private static final int DEADLOCK_SECONDS = 5;
 
   private static final String STUCK =
       "An absent key of a concurrent map was computed while another thread cleared the map inside"
@@ -101,7 +98,7 @@ final class Clears<V> {
   OptionalLong decidedCount(Strand strand, Handle bucket) {
     Handle counter = counter(node.stripeOf(bucket.id()));
     Strand reader = strand.holds(counter) ? strand : node.newStrand();
-    if (!node.lookUps.acquireUnlessKept(reader, counter, Mode.READ, PATIENCE_NANOS)) {
+    if (!node.lookUps.acquireUnlessKept(reader, counter, Mode.READ, PATIENCE_SECONDS)) {
       return OptionalLong.empty();
     }
     try {
@@ -196,7 +193,7 @@ final class Clears<V> {
       } else if (strand.isAtomic()) {
         return glanceAtCount() == countBefore;
       }
-      if (holdCounterWithin(PATIENCE_NANOS)) {
+      if (holdCounterUnlessKept(PATIENCE_SECONDS)) {
         return isCountAsBefore();
       }
       // An atomic body that has cleared keeps that lock, and may be waiting for the key's.
@@ -258,7 +255,7 @@ final class Clears<V> {
           && !strand.isTask()
           && !ThreadLocks.current().any()) {
         node.acquire(waiter, counter, Mode.READ);
-      } else if (!node.lookUps.acquireUnlessKept(waiter, counter, Mode.READ, DEADLOCK_NANOS)) {
+      } else if (!node.lookUps.acquireUnlessKept(waiter, counter, Mode.READ, DEADLOCK_SECONDS)) {
         throw hasParked ? leaveParked() : refusal(STUCK);
       }
       node.releaseSpent(waiter, counter);
@@ -276,14 +273,14 @@ final class Clears<V> {
     }
 
     private void holdCounterOrRefuse() {
-      if (!holdCounterWithin(DEADLOCK_NANOS)) {
+      if (!holdCounterUnlessKept(DEADLOCK_SECONDS)) {
         throw refusal(STUCK);
       }
     }
 
-    private boolean holdCounterWithin(long patienceNanos) {
+    private boolean holdCounterUnlessKept(int seconds) {
       Handle counter = counter(stripe);
-      return node.lookUps.acquireUnlessKept(strand, counter, Mode.READ, patienceNanos)
+      return node.lookUps.acquireUnlessKept(strand, counter, Mode.READ, seconds)
           && held.add(counter);
     }
 

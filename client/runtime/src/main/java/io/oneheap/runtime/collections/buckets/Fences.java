@@ -6,7 +6,6 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.net.Topology;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,7 +20,7 @@ import java.util.stream.Stream;
  */
 final class Fences {
   /** A thread that holds one may be waiting for another, so a walk lets go now and then. */
-  private static final Duration TRY = Duration.ofSeconds(1);
+  private static final int TRY_SECONDS = 1;
 
   private static final int TRIES = 60;
 
@@ -56,20 +55,9 @@ final class Fences {
             .flatMap(way -> firstOf(way, Topology.MAX_STRIPES))
             .sorted(Comparator.comparingLong(Handle::id))
             .toList();
-    boolean wasInterrupted = false;
-    try {
-      for (int tries = 0; tries < TRIES; tries++) {
-        try {
-          if (tryToClose(fences, walk)) {
-            return;
-          }
-        } catch (InterruptedException e) {
-          wasInterrupted = true; // A map's calls ignore that.
-        }
-      }
-    } finally {
-      if (wasInterrupted) {
-        Thread.currentThread().interrupt();
+    for (int tries = 0; tries < TRIES; tries++) {
+      if (tryToClose(fences, walk)) {
+        return;
       }
     }
     throw new UnshareableException(
@@ -78,13 +66,13 @@ final class Fences {
             .formatted(ways.get(0).className()));
   }
 
-  private boolean tryToClose(List<Handle> fences, Runnable walk) throws InterruptedException {
+  private boolean tryToClose(List<Handle> fences, Runnable walk) {
     Strand strand = node.newStrand();
     List<Handle> held = new ArrayList<>(fences.size());
     fences.forEach(fence -> node.request(fence, Mode.WRITE));
     try {
       for (Handle fence : fences) {
-        if (!node.acquire(strand, fence, Mode.WRITE, TRY.toNanos())) {
+        if (!node.lookUps.acquireUnlessKept(strand, fence, Mode.WRITE, TRY_SECONDS)) {
           return false;
         }
         held.add(fence);

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyTexts {
   /** How long an equal key's bucket may stay locked, before that key counts as present. */
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final int PATIENCE_SECONDS = 3;
 
   /** The same for a removed key, which then stays in the index until a later write. */
   private static final long TIDYING_NANOS = Duration.ofMillis(50).toNanos();
@@ -90,7 +90,7 @@ final class KeyTexts {
       for (Long other = use(key, Mode.WRITE, enter);
           other != null && other != own;
           other = use(key, Mode.WRITE, enter)) {
-        if (other == SEVERAL || dropIfAbsent(key, other, PATIENCE_NANOS) != Finding.ABSENT) {
+        if (other == SEVERAL || dropIfAbsent(key, other, false) != Finding.ABSENT) {
           throw refusal(key);
         }
       }
@@ -118,7 +118,7 @@ final class KeyTexts {
       Object key = removed.poll();
       if (key != null
           && (writer.holds(bucketAt(KeyHash.of(key)))
-              || dropIfAbsent(key, KeyHash.of(key), TIDYING_NANOS) == Finding.LOCKED)) {
+              || dropIfAbsent(key, KeyHash.of(key), true) == Finding.LOCKED)) {
         removed.add(key);
       }
     }
@@ -130,10 +130,14 @@ final class KeyTexts {
     LOCKED
   }
 
-  private Finding dropIfAbsent(Object key, long place, long patienceNanos) {
+  private Finding dropIfAbsent(Object key, long place, boolean isTidying) {
     Strand strand = node.newStrand();
     Handle bucket = bucketAt(place);
-    if (!node.lookUps.acquireUnlessKept(strand, bucket, Mode.READ, patienceNanos)) {
+    boolean isTaken =
+        isTidying
+            ? node.lookUps.acquireUnlessSlow(strand, bucket, Mode.READ, TIDYING_NANOS)
+            : node.lookUps.acquireUnlessKept(strand, bucket, Mode.READ, PATIENCE_SECONDS);
+    if (!isTaken) {
       return Finding.LOCKED;
     }
     return Unwinding.releasing(
