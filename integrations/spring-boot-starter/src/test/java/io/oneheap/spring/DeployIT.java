@@ -59,6 +59,35 @@ class DeployIT {
       }
       """;
 
+  private static final String BAGS =
+      """
+      package com.example.trips;
+      import jakarta.servlet.http.HttpSession;
+      import java.util.*;
+      import org.springframework.web.bind.annotation.*;
+      @org.springframework.stereotype.Component
+      @org.springframework.web.context.annotation.SessionScope
+      class Bag implements org.springframework.beans.factory.DisposableBean {
+        static volatile String destroyed = "nothing";
+        final List<String> seats = new ArrayList<>();
+        String add(String seat) { seats.add(seat); return "" + seats; }
+        public void destroy() { destroyed = "" + seats; }
+      }
+      @RestController
+      class Fares {
+        private final Bag bag;
+        Fares(Bag bag) { this.bag = bag; }
+        @GetMapping("/bag")
+        String add(String seat) { return bag.add(seat); }
+        @GetMapping("/bag/names")
+        String names(HttpSession session) {
+          return "" + Collections.list(session.getAttributeNames()).stream().filter(it -> it.startsWith("scoped")).toList();
+        }
+        @GetMapping("/bag/end")
+        String end(HttpSession session) { session.invalidate(); return Bag.destroyed; }
+      }
+      """;
+
   /** A release gives the fields of a quote, their values, the class of a stop, and the tiers. */
   private static final String QUOTES =
       """
@@ -212,6 +241,51 @@ class DeployIT {
       assertThat(user.visit(vague.awaitServing(), "/fare").statusCode()).isEqualTo(500);
       assertThat(Files.readString(vague.process().log())).contains("Fare#made = default");
     }
+  }
+
+  @Test
+  void soIsAFieldThatIsRenamedWithNoLine(@TempDir Path directory) throws IOException {
+    String renamed = withFields("long cents;", "cents");
+    Path listed = withRenames(directory.resolve("listed"), "~Fare#cents = balance");
+    try (LocalCluster servers =
+            LocalCluster.start(directory.resolve("heap"), SiteNode.SERVERS.withSize(1));
+        SiteNode old =
+            launch(servers, directory.resolve("old"), withFields("long balance = 50;", "balance"));
+        SiteNode unlisted = launch(servers, directory.resolve("unlisted"), renamed);
+        SiteNode next = launch(servers, listed, renamed)) {
+      Client user = new Client();
+      user.get(old.awaitServing(), "/begin");
+      assertThat(user.get(old, "/fare")).isEqualTo("50");
+      assertThat(user.visit(unlisted.awaitServing(), "/fare").statusCode()).isEqualTo(500);
+      assertThat(Files.readString(unlisted.process().log())).contains("Fare#cents = balance");
+      assertThat(user.get(next.awaitServing(), "/fare")).isEqualTo("50");
+    }
+  }
+
+  @Test
+  void aRenamedSessionBeanKeepsItsContentsOnBothReleases(@TempDir Path directory)
+      throws IOException {
+    Path listed = withRenames(directory.resolve("next"), "~Trolley = ~Bag");
+    try (LocalCluster servers =
+            LocalCluster.start(directory.resolve("heap"), SiteNode.SERVERS.withSize(1));
+        SiteNode old = launch(servers, directory.resolve("old"), BAGS).awaitServing();
+        SiteNode next = launch(servers, listed, BAGS.replace("Bag", "Trolley")).awaitServing()) {
+      for (List<SiteNode> nodes : List.of(List.of(old, next), List.of(next, old))) {
+        Client user = new Client();
+        assertThat(user.get(nodes.get(0), "/bag?seat=1A")).isEqualTo("[1A]");
+        assertThat(user.get(nodes.get(1), "/bag?seat=2B")).isEqualTo("[1A, 2B]");
+        assertThat(user.get(nodes.get(0), "/bag?seat=3C")).isEqualTo("[1A, 2B, 3C]");
+        assertThat(user.get(next, "/bag/names")).isEqualTo("[scopedTarget.trolley]");
+        assertThat(user.get(nodes.get(1), "/bag/end")).endsWith("[1A, 2B, 3C]");
+      }
+    }
+  }
+
+  private static Path withRenames(Path classes, String line) throws IOException {
+    Path lists = Files.createDirectories(classes.resolve("META-INF"));
+    Files.writeString(
+        lists.resolve("oneheap-renames.properties"), line.replace("~", "com.example.trips."));
+    return classes;
   }
 
   private static String withFields(String fields, String shown) {

@@ -10,6 +10,7 @@ import io.oneheap.runtime.types.TypeTable;
 import java.lang.invoke.MethodType;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,13 +28,32 @@ public final class CopiedFields {
 
   private CopiedFields() {}
 
-  /** Lists the types of a class's fields, by their stored names. */
+  /** Lists a class's fields, by their stored names. Throws if one may be an unlisted rename. */
   public static void describe(Class<?> type, Map<String, Class<?>> fields) {
     if (Kinds.of(type) instanceof Layout) {
       List<Field> listed = new ArrayList<>();
       fields.forEach((name, of) -> listed.add(new Field(name + " " + heapName(of), heapName(of))));
-      JoinedHeap.get().types().register(entryOf(type), listed);
+      TypeTable types = JoinedHeap.get().types();
+      new DroppedFields(entryOf(type), types.watch(entryOf(type)).fields(), listed)
+          .requireNoUnlistedRename(each -> fieldNamed(type, bareName(each.name())));
+      types.register(entryOf(type), listed);
     }
+  }
+
+  /** Finds a field by its name in today's code, so a renamed one is null. */
+  private static java.lang.reflect.@Nullable Field fieldNamed(
+      @Nullable Class<?> type, String name) {
+    return type == null
+        ? null
+        : Arrays.stream(type.getDeclaredFields())
+            .filter(field -> field.getName().equals(name))
+            .findFirst()
+            .orElseGet(() -> fieldNamed(type.getSuperclass(), name));
+  }
+
+  /** Takes the type off a name in such a list. Any other name stays as it is. */
+  static String bareName(String listed) {
+    return listed.contains(" ") ? listed.substring(0, listed.lastIndexOf(' ')) : listed;
   }
 
   /** Keeps them softly, since a value may lead back to the object. A copy in use holds them too. */

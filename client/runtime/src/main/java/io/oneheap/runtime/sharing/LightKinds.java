@@ -14,6 +14,7 @@ import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.types.JdkConstants;
 import io.oneheap.runtime.types.ValueText;
 import java.math.BigDecimal;
+import java.time.DateTimeException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -138,7 +139,12 @@ public final class LightKinds implements LightValues.Maker {
           : null;
     }
     // A constant, the JDK's or the program's, is left to HeapValues.
-    Object made = time.parseIfUsual(bytes, start, end);
+    Object made;
+    try {
+      made = time.parseIfUsual(bytes, start, end);
+    } catch (DateTimeException e) {
+      return null; // This JDK may lack its zone. The usual way says so.
+    }
     return made != null && JdkConstants.equalTo(made) == null && HeapBoxes.mark(made)
         ? CountedCopies.read(made)
         : null;

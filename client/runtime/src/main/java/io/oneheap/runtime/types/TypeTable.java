@@ -16,6 +16,7 @@ import io.oneheap.protocol.TypeTableFormat.Field;
 import io.oneheap.protocol.TypeTableGaps;
 import io.oneheap.runtime.jvm.OtherVersion;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ public final class TypeTable {
   /**
    * Adds whatever the table lacks of this type and these fields. Nodes that first use a class at
    * once all find it missing. So each leaves the lock's queue when it sees that another has added
-   * it, which needs no lock, since nothing is ever removed.
+   * it, which needs no lock, since nothing that it adds is ever removed.
    */
   public Registration register(String name, List<Field> fields) {
     Function<Strand, @Nullable Registration> finding = strand -> find(strand, name, fields);
@@ -56,6 +57,23 @@ public final class TypeTable {
       return requireNonNull(add(strand, name, fields));
     } finally {
       node.release(strand, bucket);
+    }
+  }
+
+  /** Sets the list of an entry that no object has as its type, so that its order means nothing. */
+  public void replace(String name, List<Field> fields) {
+    Strand strand = node.newStrand();
+    BooleanSupplier isSet =
+        () -> {
+          Slots table = node.read(node.newStrand(), bucket);
+          return fieldsOf(table, typeOf(table, name)).equals(fields);
+        };
+    if (node.acquireUnless(strand, bucket, isSet)) {
+      try {
+        set(strand, typeOf(node.read(strand, bucket), name), name, fields);
+      } finally {
+        node.release(strand, bucket);
+      }
     }
   }
 
@@ -128,10 +146,14 @@ public final class TypeTable {
     List<Field> all = fieldsOf(table, type);
     all.addAll(TypeTableGaps.fillers(table.get(fieldsSlot(type))));
     all.addAll(missing(name, all, fields));
-    node.set(strand, bucket, fieldsSlot(type), TypeTableFormat.encode(all));
+    set(strand, type, name, all);
+    return find(strand, name, fields);
+  }
+
+  private void set(Strand strand, int type, String name, List<Field> fields) {
+    node.set(strand, bucket, fieldsSlot(type), TypeTableFormat.encode(fields));
     node.set(strand, bucket, nameSlot(type), name);
     node.set(strand, bucket, ownerSlot(type), node.handle(Ids.TYPES));
-    return find(strand, name, fields);
   }
 
   /** Returns the type of this name, or else the first unused one. */

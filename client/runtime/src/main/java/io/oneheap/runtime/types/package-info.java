@@ -58,6 +58,12 @@
  * getAttribute} that throws. An unknown value is null or zero instead for a record's constructor,
  * and in a class outside the agent's packages.
  *
+ * <h2>Removing one field and adding another</h2>
+ *
+ * <p>That may be a rename, if the two have one type. So the first use of the class throws {@code
+ * UnshareableException}, unless the new field has a line in either file. It does not if the last
+ * node to begin using the class had already lacked the old field, or if any has had the new one.
+ *
  * <h2>Anonymous and local classes</h2>
  *
  * <p>The compiler numbers these, so an edit nearby can give a stored one's name to another. A named

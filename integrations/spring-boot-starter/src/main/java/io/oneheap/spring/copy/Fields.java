@@ -3,6 +3,7 @@ package io.oneheap.spring.copy;
 import static io.oneheap.spring.copy.Shape.cast;
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.BatchRefusedException;
 import io.oneheap.FrameworkHooks.Classes;
 import io.oneheap.UnshareableException;
 import java.lang.reflect.Field;
@@ -205,11 +206,24 @@ final class Fields {
     unknown.keySet().removeIf(name -> accepted.containsKey(name) || name.equals(MADE_IN));
     known.keySet().removeAll(unknown.keySet());
     all.forEach(field -> field.requireClearMatch(known, unknown));
+    if (!unknown.isEmpty() && !known.keySet().containsAll(stored.keySet())) {
+      describeUnlessFull();
+    }
     addMissing(known);
     pairs.clear();
     pairs.addAll(pairsOf(known));
     parts.set(0, known.size());
     return pairsOf(unknown);
+  }
+
+  /** That throws if a field which the copy lacks may be one of its others, renamed with no line. */
+  @SuppressWarnings("EmptyCatch")
+  private void describeUnlessFull() {
+    try {
+      describe();
+    } catch (BatchRefusedException e) {
+      // It has found no such field, and a full heap must still be read.
+    }
   }
 
   private void addMissing(Map<String, @Nullable Object> values) {

@@ -13,8 +13,16 @@ import io.oneheap.systemtests.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.zone.ZoneRules;
+import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -83,6 +91,77 @@ class TasksInDeploysIT {
               assertThatThrownBy(() -> future.get(1, MINUTES))
                   .hasMessageContaining("NoClassDefFoundError");
             });
+  }
+
+  /** Only the new node's JDK has the zone. The old one has met a zone that it knows before. */
+  @Test
+  void soItDoesWithATaskWhoseTimeZoneItLacks() {
+    TestNode old = cluster.node();
+    TestNode current = cluster.node();
+    current.run(
+        heap -> {
+          ZoneRulesProvider.registerProvider(new NewZone());
+          heap.root("known", () -> new Box(noonIn("Europe/Zurich")));
+          ScheduledExecutorService later = heap.executor("notices");
+          Map<Integer, Future<?>> futures = futures(heap);
+          heap.atomically(
+              List.of(futures),
+              () -> {
+                futures.put(0, later.schedule(new TimeNotice(noonIn(NewZone.ID)), 0, SECONDS));
+                futures.put(1, later.schedule(new ZoneNotice(ZoneId.of(NewZone.ID)), 1, SECONDS));
+                later.shutdownNow();
+              });
+        });
+    old.run(
+        heap -> {
+          assertThat(heap.root("known", Box::new).value).isEqualTo(noonIn("Europe/Zurich"));
+          heap.executor("notices");
+        });
+    assertThat(Await.within(Duration.ofMinutes(1), () -> failuresOf(old) >= 2)).isTrue();
+    old.process().stop();
+    current.run(
+        heap -> {
+          heap.executor("notices");
+          assertThat(futures(heap).get(0).get(1, MINUTES)).isEqualTo(NewZone.ID);
+          assertThat(futures(heap).get(1).get(1, MINUTES)).isEqualTo(NewZone.ID);
+        });
+  }
+
+  private static ZonedDateTime noonIn(String zone) {
+    return ZonedDateTime.of(2030, 7, 1, 12, 0, 0, 0, ZoneId.of(zone));
+  }
+
+  record TimeNotice(ZonedDateTime departs) implements Callable<String> {
+    @Override
+    public String call() {
+      return departs.getZone().getId();
+    }
+  }
+
+  record ZoneNotice(ZoneId zone) implements Callable<String> {
+    @Override
+    public String call() {
+      return zone.getId();
+    }
+  }
+
+  private static final class NewZone extends ZoneRulesProvider {
+    static final String ID = "Europe/Larkspur";
+
+    @Override
+    protected Set<String> provideZoneIds() {
+      return Set.of(ID);
+    }
+
+    @Override
+    protected ZoneRules provideRules(String id, boolean forCaching) {
+      return ZoneRules.of(ZoneOffset.ofHours(1));
+    }
+
+    @Override
+    protected NavigableMap<String, ZoneRules> provideVersions(String id) {
+      return new TreeMap<>(Map.of("first", provideRules(id, false)));
+    }
   }
 
   private TestNode oldNode() throws Exception {

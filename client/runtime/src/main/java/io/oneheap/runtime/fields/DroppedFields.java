@@ -1,0 +1,91 @@
+package io.oneheap.runtime.fields;
+
+import io.oneheap.BatchRefusedException;
+import io.oneheap.protocol.TypeTableFormat.Field;
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.OtherVersion;
+import io.oneheap.runtime.jvm.Packages;
+import io.oneheap.runtime.jvm.Renames;
+import io.oneheap.runtime.types.JoinedHeap;
+import io.oneheap.runtime.types.TypeTable;
+import java.lang.reflect.Modifier;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops a release that drops a field and adds another of its type, until a line says whether that
+ * is a rename. Every stored object would otherwise read a default in place of its value.
+ *
+ * <p>An entry of the type table lists the fields that the latest version to use the class lacked.
+ * So a field that an earlier release has dropped raises no doubt.
+ */
+final class DroppedFields {
+  private final TypeTable types = JoinedHeap.get().types();
+  private final String entry;
+  private final List<Field> stored;
+  private final List<Field> wanted;
+  private final List<Field> lacked;
+
+  /** Compares a version's fields with those that the type table has under a name. */
+  DroppedFields(String name, List<Field> stored, List<Field> wanted) {
+    this.entry = "dropped from " + name;
+    this.stored = stored;
+    this.wanted = wanted;
+    // The runtime's own slots have names in brackets.
+    lacked =
+        stored.stream()
+            .filter(each -> !each.name().startsWith("[") && !isNamedIn(wanted, each))
+            .toList();
+  }
+
+  private static boolean isNamedIn(List<Field> fields, Field field) {
+    return fields.stream().anyMatch(each -> each.name().equals(field.name()));
+  }
+
+  /** Precedes listing the wanted fields. {@code inCode} gives each one's field, if it has one. */
+  void requireNoUnlistedRename(Function<Field, java.lang.reflect.@Nullable Field> inCode) {
+    List<Field> droppedEarlier = types.watch(entry).fields();
+    for (Field added : wanted) {
+      List<String> dropped =
+          lacked.stream()
+              .filter(each -> each.type().equals(added.type()) && !isNamedIn(droppedEarlier, each))
+              .map(each -> CopiedFields.bareName(each.name()))
+              .toList();
+      var field = dropped.isEmpty() || isNamedIn(stored, added) ? null : inCode.apply(added);
+      if (field != null && !isSettled(field)) {
+        throw OtherVersion.refusal(
+            ("This version adds the field %1$s#%2$s, and drops %3$s of the same type. If that is a"
+                    + " rename, list %1$s#%2$s = %4$s in %5$s. If the field is new, list %1$s#%2$s"
+                    + " = %2$s there.")
+                .formatted(
+                    field.getDeclaringClass().getName(),
+                    field.getName(),
+                    String.join(" and ", dropped),
+                    dropped.size() == 1 ? dropped.get(0) : "its first name",
+                    Renames.FILE));
+      }
+    }
+    if (!lacked.equals(droppedEarlier)) {
+      noteLacked();
+    }
+  }
+
+  private static boolean isSettled(java.lang.reflect.Field field) {
+    return field.isSynthetic()
+        || Modifier.isTransient(field.getModifiers())
+        || Packages.isOwnStored(field.getDeclaringClass())
+        || Installation.get().renames().ofMember(field.getDeclaringClass(), field.getName()) != null
+        || InitialValue.isListed(field, "default")
+        || InitialValue.isListed(field, "initializer");
+  }
+
+  @SuppressWarnings("EmptyCatch")
+  private void noteLacked() {
+    try {
+      types.replace(entry, lacked);
+    } catch (BatchRefusedException e) {
+      // A full store must still be read. The next node to use the class tries again.
+    }
+  }
+}
