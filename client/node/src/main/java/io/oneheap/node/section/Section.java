@@ -30,6 +30,9 @@ public final class Section {
   /** The checks of the atomic body that is running. */
   public final List<LastCheck> lastChecks = new ArrayList<>(0);
 
+  /** Set while an atomic body is running, here or for its caller on another node. */
+  public @Nullable BodyReads bodyReads;
+
   /** The node's epoch of expiries and moves, when the section last checked its locks. */
   public long epoch;
 

@@ -2,6 +2,7 @@ package io.oneheap.node.section;
 
 import io.oneheap.HeapException;
 import io.oneheap.RequestHooks.Request;
+import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -38,6 +39,37 @@ public final class StrandWork {
 
   public boolean hasDraftOf(Handle object) {
     return strand.drafts.get(object) != null;
+  }
+
+  public boolean hasDraftOf(Handle object, int slot) {
+    Edit draft = strand.drafts.get(object);
+    return draft != null && draft.changes(slot);
+  }
+
+  /** Returns null outside an atomic body. */
+  public @Nullable BodyReads bodyReads() {
+    return strand.section.bodyReads;
+  }
+
+  /** Runs an atomic body, and notes its reads unless an outer one does. */
+  public <T extends @Nullable Object> T notingReads(Supplier<T> body) {
+    BodyReads outer = strand.section.bodyReads;
+    return this.<T>with(outer != null ? outer : new BodyReads(), body);
+  }
+
+  /** Runs a part of a body whose reads are not to be noted. */
+  public <T extends @Nullable Object> T withoutBodyReads(Supplier<T> part) {
+    return this.<T>with(null, part);
+  }
+
+  private <T extends @Nullable Object> T with(@Nullable BodyReads reads, Supplier<T> body) {
+    BodyReads outer = strand.section.bodyReads;
+    strand.section.bodyReads = reads;
+    try {
+      return body.get();
+    } finally {
+      strand.section.bodyReads = outer;
+    }
   }
 
   public OwnWrites ownWrites() {

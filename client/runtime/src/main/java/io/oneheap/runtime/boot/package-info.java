@@ -20,6 +20,12 @@
  *   <li>Any other shared write lock that the body takes, such as a concurrent map's for one key, is
  *       held until the end. So is a read lock under which it has written. Two bodies that take such
  *       locks in opposite orders can deadlock, as nested {@code synchronized} can.
+ *   <li>A read of a concurrent collection, an atomic or a volatile field keeps no lock. So a plain
+ *       write there throws {@code BatchRefusedException} if the value is not the one that the body
+ *       first read. That is a {@code put}, {@code putAll}, {@code replace(key, value)}, {@code
+ *       setValue} or {@code set}, or an assignment, unless the body has changed that value in some
+ *       other way before. Any read of a skip list or a copy-on-write list counts for all its
+ *       entries. The reads of the body's tasks do not count.
  *   <li>A body that keeps a read lock may go on to take its write lock, and passes the writers that
  *       wait. It cannot pass another call of {@code atomically} that lists the lock or does the
  *       same, nor a writer of release 0.2.0 or older. It then throws {@code UnshareableException}

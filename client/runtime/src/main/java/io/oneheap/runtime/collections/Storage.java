@@ -4,6 +4,7 @@ import static io.oneheap.runtime.collections.contents.Contents.cast;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.collections.buckets.BucketMap;
+import io.oneheap.runtime.collections.buckets.BucketTable;
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.PlainContents;
@@ -99,7 +100,7 @@ record Storage(
       new Storage(
           BucketMap.class,
           contents -> new BucketMap<>(contents, Substitute.HASH_MAP::create),
-          collection -> BucketMap.requireKeys(PlainContents.pairs(collection)),
+          collection -> BucketTable.requireKeys(PlainContents.pairs(collection)),
           (map, pairs) -> BucketMap.image());
 
   static final Storage HASHED_SET = HASHED.keys(SharedSet.class, map -> new SharedSet<>(cast(map)));

@@ -7,8 +7,10 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.sharing.Additions;
+import io.oneheap.runtime.sharing.BodyOverwrites;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Hold;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +45,14 @@ public final class Guard extends Hold {
     return node.lookUps.readGuarded(node.strand(), object);
   }
 
+  /** Notes that the program is given one slot of what {@link #read} gave. Returns the version. */
+  public static Slots sawSlot(Handle object, Slots version, int slot) {
+    return Places.sawSlot(object, BodyOverwrites.sawSlot(object, version, slot), slot);
+  }
+
   /** Writes one slot, and returns when that and the thread's earlier writes are saved. */
   public static void set(Handle object, int slot, @Nullable Object value, String what) {
-    change(object, what, guard -> guard.set(slot, value));
+    overwrite(object, slot, what, guard -> guard.set(slot, value));
   }
 
   /** Returns false if the caller must make the write now. See {@link Additions}. */
@@ -57,10 +64,12 @@ public final class Guard extends Hold {
     return true;
   }
 
-  static void change(Handle object, String what, Consumer<Guard> write) {
+  /** Makes a write that ignores what the slot holds. */
+  static void overwrite(Handle object, int slot, String what, Consumer<Guard> write) {
     DroppedFrames.watch(
         () -> {
           try (Guard guard = take(object, what)) {
+            BodyOverwrites.beforeSet(guard.strand, object, slot, what);
             write.accept(guard);
           }
           return true;

@@ -134,13 +134,18 @@ public final class AtomicBodies<T extends @Nullable Object> implements Blocks.El
         node.acquireMonitor(strand, lock);
         taken.add(lock);
       }
-      if (hasResult) {
-        return Locals.empty().add(((Supplier<?>) body).get());
-      }
-      ((Runnable) body).run();
-      return Locals.empty().add((Object) null);
+      return Locals.empty()
+          .add(strand.work().<@Nullable Object>notingReads(() -> run(body, hasResult)));
     } finally {
       taken.forEach(lock -> node.release(strand, lock));
     }
+  }
+
+  private static @Nullable Object run(Object body, boolean hasResult) {
+    if (hasResult) {
+      return ((Supplier<?>) body).get();
+    }
+    ((Runnable) body).run();
+    return null;
   }
 }

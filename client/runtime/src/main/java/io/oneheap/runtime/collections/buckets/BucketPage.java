@@ -13,6 +13,7 @@ import io.oneheap.node.section.OwnWrites;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.sharing.Additions;
+import io.oneheap.runtime.sharing.BodyOverwrites;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
@@ -108,6 +109,7 @@ final class BucketPage {
   /** Notes that the program is given an entry's value, and returns its slot's value. */
   @Nullable Object seeValue(int index) {
     Place place = places.get(index);
+    BodyOverwrites.sawBucket(Shared.node().strand(), place.bucket.id(), place.version);
     Places.sawKey(place.bucket.id(), null, place.version, place.entry + VALUE);
     return stored(index, VALUE);
   }

@@ -4,6 +4,7 @@ import static io.oneheap.protocol.BucketLayout.ENTRY_SLOTS;
 import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.protocol.BucketLayout.OWNER;
 import static io.oneheap.protocol.BucketLayout.VALUE;
+import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.api.Node;
 import io.oneheap.node.engine.cache.Trail;
@@ -45,6 +46,15 @@ public final class BucketTable {
   public BucketTable(Node node, Handle map) {
     this.node = node;
     this.map = map;
+  }
+
+  /** Returns alternating keys and values, once sure that a shared map can have those keys. */
+  public static @Nullable Object[] requireKeys(@Nullable Object[] pairs) {
+    for (int i = 0; i < pairs.length; i += 2) {
+      KeyHash.requireStable(requireNonNull(pairs[i]));
+      requireNonNull(pairs[i + 1]);
+    }
+    return pairs;
   }
 
   /** Returns the slot value under a name, with a reference as its handle, or null. */

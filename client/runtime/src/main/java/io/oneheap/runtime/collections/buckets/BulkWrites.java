@@ -16,6 +16,7 @@ import io.oneheap.runtime.collections.contents.PlainContents;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.collections.maps.SharedMap.Cursor;
+import io.oneheap.runtime.sharing.BodyOverwrites;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
@@ -61,7 +62,7 @@ final class BulkWrites<K, V> {
 
   boolean putPairs(@Nullable Object[] pairs) {
     Strand strand = map.writer();
-    List<Object> sorts = oneOfEachSort(keysIn(BucketMap.requireKeys(pairs)));
+    List<Object> sorts = oneOfEachSort(keysIn(BucketTable.requireKeys(pairs)));
     sorts.forEach(map.storedKeys::beforeMiss);
     return store(strand, pairs, true);
   }
@@ -92,6 +93,7 @@ final class BulkWrites<K, V> {
           buckets,
           (i, bucket, version) -> {
             Object key = requireNonNull(pairs[2 * i]);
+            BodyOverwrites.beforePut(strand, bucket, version, contents.name());
             int entry = map.find(version, key);
             Runnable writes =
                 entry == ABSENT

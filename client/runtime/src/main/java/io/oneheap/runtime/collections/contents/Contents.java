@@ -13,6 +13,7 @@ import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.Additions;
+import io.oneheap.runtime.sharing.BodyOverwrites;
 import io.oneheap.runtime.sharing.NodeWideState;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
@@ -165,11 +166,19 @@ public final class Contents {
   /** Returns the latest version of a collection that has a lock of its own. */
   public Slots readGuarded() {
     Additions.save();
-    return node().lookUps.readGuarded(node().strand(), handle);
+    Strand strand = node().strand();
+    Slots version = node().lookUps.readGuarded(strand, handle);
+    BodyOverwrites.sawWhole(strand, handle, version);
+    return version;
   }
 
   public <T extends @Nullable Object> T changeGuarded(Supplier<T> change) {
-    return guarded(Mode.WRITE, change);
+    return this.<T>guarded(
+        Mode.WRITE,
+        () -> {
+          BodyOverwrites.lockedWhole(node().strand(), handle);
+          return change.get();
+        });
   }
 
   /** Runs a call under that lock, which is not the collection's monitor. */

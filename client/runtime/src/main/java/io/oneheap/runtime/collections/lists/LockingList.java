@@ -158,7 +158,11 @@ public final class LockingList<E extends @Nullable Object> extends OneMomentList
 
   @Override
   public E set(int index, E element) {
-    return change(() -> slots.set(index, element));
+    return change(
+        () -> {
+          range.beforeSetInBody(backwards ? range.size() - 1 - index : index);
+          return slots.set(index, element);
+        });
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.oneheap.runtime.collections.contents.Edits;
 import io.oneheap.runtime.collections.contents.LateSpliterators;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.collections.contents.Replacements;
+import io.oneheap.runtime.sharing.BodyOverwrites;
 import io.oneheap.runtime.sharing.Places;
 import java.util.AbstractList;
 import java.util.Arrays;
@@ -78,6 +79,15 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
     int slot = offset() + Objects.checkIndex(index, size(version));
     Places.sawKey(contents.handle().id(), slot, version, slot);
     return contents.get(version, slot);
+  }
+
+  /** Precedes a copy-on-write list's {@link #set}. */
+  void beforeSetInBody(int index) {
+    int slot = offset() + index;
+    BodyOverwrites.beforeOverwrite(
+        contents.handle(),
+        version -> index >= 0 && slot < version.length() ? contents.stored(version, slot) : null,
+        contents.name());
   }
 
   @Override

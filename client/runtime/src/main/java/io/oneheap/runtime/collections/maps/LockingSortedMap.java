@@ -12,6 +12,7 @@ import io.oneheap.runtime.collections.contents.Orders;
 import io.oneheap.runtime.collections.maps.KeyRange.Bound;
 import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.BlindFunctions;
+import io.oneheap.runtime.sharing.BodyOverwrites;
 import io.oneheap.runtime.sharing.Immutability;
 import io.oneheap.runtime.sharing.Places;
 import java.io.Serializable;
@@ -133,7 +134,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public @Nullable V put(K key, V value) {
-    Supplier<@Nullable V> put = () -> range.put(requireNonNull(key), requireNonNull(value));
+    Supplier<@Nullable V> put = () -> range.put(overwritten(key), requireNonNull(value));
     boolean waits = isResultUnused() && defers(key, put, key, value);
     return waits ? null : this.<@Nullable V>change(put);
   }
@@ -147,7 +148,21 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
     for (Object each : pairs) {
       requireNonNull(each);
     }
-    return change(() -> range.putPairs(pairs));
+    return change(
+        () -> {
+          for (int i = 0; i < pairs.length; i += 2) {
+            overwritten(requireNonNull(pairs[i]));
+          }
+          return range.putPairs(pairs);
+        });
+  }
+
+  /** Precedes a write that ignores a key's value, under the lock. Returns the key. */
+  private <T> T overwritten(T key) {
+    requireNonNull(key);
+    BodyOverwrites.beforeOverwrite(
+        contents().handle(), version -> range.at(version).storedValue(key), contents().name());
+    return key;
   }
 
   /** Removes elements of one of this map's views, in one batch. */
@@ -191,7 +206,10 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
     return Places.<@Nullable V>ignoringOld(
         contents().handle().id(),
         key,
-        () -> containsKey(key) ? this.<@Nullable V>change(() -> range.replace(key, value)) : null);
+        () ->
+            BodyOverwrites.unnoted(() -> containsKey(key))
+                ? this.<@Nullable V>change(() -> range.replace(overwritten(key), value))
+                : null);
   }
 
   @Override

@@ -1,0 +1,269 @@
+package io.oneheap.systemtests.atomicity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.BatchRefusedException;
+import io.oneheap.Heap;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.TestCluster;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An atomic body reads a value, another thread changes it, and the body then writes there. */
+class BodyOverwritesIT {
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+
+  private static TestNode one;
+  private static TestNode other;
+
+  // Of the node that runs the body.
+  private static CountDownLatch hasRead;
+  private static CountDownLatch isChanged;
+
+  static final class Train {
+    int sold;
+  }
+
+  static final class Points {
+    final Train east = new Train();
+    final Train west = new Train();
+    final Map<String, Integer> hashed = new ConcurrentHashMap<>(Map.of("pat", 0));
+    final Map<String, Integer> sorted = new ConcurrentSkipListMap<>(Map.of("pat", 0));
+    final List<Integer> listed = new CopyOnWriteArrayList<>(List.of(0));
+    final AtomicInteger number = new AtomicInteger();
+    final AtomicReference<String> text = new AtomicReference<>("0");
+    volatile int field;
+    volatile int neighbour;
+  }
+
+  interface Read extends Serializable {
+    int from(Points points);
+  }
+
+  interface Write extends Serializable {
+    void to(Points points, int value);
+  }
+
+  enum Plain {
+    PUT(it -> it.hashed.get("pat"), (it, value) -> it.hashed.put("pat", value)),
+    NEW_KEY(it -> it.hashed.getOrDefault("sam", 0), (it, value) -> it.hashed.put("sam", value)),
+    PUT_ALL(it -> it.hashed.get("pat"), (it, value) -> it.hashed.putAll(Map.of("pat", value))),
+    REPLACE(it -> it.hashed.get("pat"), (it, value) -> it.hashed.replace("pat", value)),
+    AFTER_A_WALK(
+        it -> it.hashed.values().iterator().next(), (it, value) -> it.hashed.put("pat", value)),
+    AFTER_A_SECOND_READ(
+        it -> it.hashed.get("pat"),
+        (it, value) -> it.hashed.put("pat", it.hashed.containsKey("pat") ? value : 0)),
+    SKIP_LIST(it -> it.sorted.get("pat"), (it, value) -> it.sorted.put("pat", value)),
+    SKIP_LIST_AFTER_ANOTHER_KEY(
+        it -> it.sorted.get("pat"),
+        (it, value) -> {
+          it.sorted.put("ann", 0);
+          it.sorted.replace("pat", value);
+        }),
+    COPY_ON_WRITE_LIST(it -> it.listed.get(0), (it, value) -> it.listed.set(0, value)),
+    NUMBER(it -> it.number.get(), (it, value) -> it.number.set(value)),
+    REFERENCE(it -> Integer.parseInt(it.text.get()), (it, value) -> it.text.lazySet("" + value)),
+    VOLATILE(it -> it.field, (it, value) -> it.field = value);
+
+    final Read read;
+    final Write write;
+
+    Plain(Read read, Write write) {
+      this.read = read;
+      this.write = write;
+    }
+  }
+
+  /** Each follows the read and the change of a plain kind, and leaves this value there. */
+  enum Right {
+    MERGE(Plain.PUT, 11, (it, any) -> it.hashed.merge("pat", 1, Integer::sum)),
+    PUT_IF_ABSENT(Plain.NEW_KEY, 10, (it, any) -> it.hashed.putIfAbsent("sam", 1)),
+    CONDITIONAL_REPLACE(Plain.PUT, 11, (it, any) -> it.hashed.replace("pat", 10, 11)),
+    PUT_AFTER_A_REMOVAL(
+        Plain.PUT, 11, (it, any) -> it.hashed.put("pat", it.hashed.remove("pat") + 1)),
+    OTHER_KEY(Plain.PUT, 10, (it, value) -> it.hashed.put("sam", value)),
+    SKIP_LIST_MERGE(Plain.SKIP_LIST, 11, (it, any) -> it.sorted.merge("pat", 1, Integer::sum)),
+    SKIP_LIST_OTHER_KEY(Plain.SKIP_LIST, 10, (it, value) -> it.sorted.put("sam", value)),
+    SKIP_LIST_PUT_AFTER_A_REMOVAL(
+        Plain.SKIP_LIST, 11, (it, any) -> it.sorted.put("pat", it.sorted.remove("pat") + 1)),
+    INCREMENT(Plain.NUMBER, 11, (it, any) -> it.number.incrementAndGet()),
+    COMPARE_AND_SET(Plain.NUMBER, 11, (it, any) -> it.number.compareAndSet(10, 11)),
+    SET_AFTER_AN_INCREMENT(
+        Plain.NUMBER, 22, (it, any) -> it.number.set(2 * it.number.incrementAndGet())),
+    OTHER_FIELD(Plain.VOLATILE, 10, (it, value) -> it.neighbour = value);
+
+    final Plain place;
+    final int result;
+    final Write write;
+
+    Right(Plain place, int result, Write write) {
+      this.place = place;
+      this.result = result;
+      this.write = write;
+    }
+  }
+
+  @BeforeAll
+  static void startNodes() {
+    one = CLUSTER.node();
+    other = CLUSTER.node();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPlainWriteIsRefusedAndCanBeRepeated(Plain kind) {
+    for (TestNode rival : List.of(other, one)) {
+      String name = UUID.randomUUID().toString();
+      assertThatThrownBy(() -> race(name, rival, kind, kind.read, kind.write))
+          .isInstanceOf(BatchRefusedException.class)
+          .hasMessageContaining("Repeat the body");
+      one.run(heap -> book(heap, points(heap, name).east, points(heap, name), kind));
+      assertThat(stateOf(name, kind)).containsExactly(1, 11);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWriteThatLosesNothingIsSaved(Right kind) {
+    String name = UUID.randomUUID().toString();
+    race(name, other, kind.place, kind.place.read, kind.write);
+    assertThat(stateOf(name, kind.place)).containsExactly(1, kind.result);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PUT", "REPLACE", "SKIP_LIST", "NUMBER", "VOLATILE"})
+  void soIsAPlainWriteWithNoReadBeforeIt(Plain kind) {
+    String name = UUID.randomUUID().toString();
+    race(name, other, kind, any -> 4, kind.write);
+    assertThat(stateOf(name, kind)).containsExactly(1, 5);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aBodysOwnWritesNeverRefuseIt_evenIfTheyAreUndone(Plain kind) {
+    String name = UUID.randomUUID().toString();
+    one.run(
+        heap -> {
+          Points points = points(heap, name);
+          Runnable undone =
+              () -> {
+                book(heap, points.east, points, kind);
+                throw new IllegalStateException("has " + kind.read.from(points));
+              };
+          heap.atomically(
+              List.of(points.east),
+              () -> {
+                assertThatThrownBy(() -> heap.atomically(List.of(points.east), undone))
+                    .hasMessage("has 1");
+                book(heap, points.east, points, kind);
+                book(heap, points.east, points, kind);
+              });
+        });
+    assertThat(stateOf(name, kind)).containsExactly(2, 2);
+  }
+
+  /** Both trains are hot, so many of these bodies are shipped. */
+  @Test
+  void busyBodiesLoseNoPoint() {
+    String name = UUID.randomUUID().toString();
+    List<Pending<Void>> threads = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      boolean goesEast = i % 4 < 2;
+      threads.add((i % 2 == 0 ? one : other).start(heap -> bookMany(heap, name, goesEast)));
+    }
+    threads.forEach(Pending::get);
+    assertThat(stateOf(name, Plain.PUT)).containsExactly(600, 1200);
+  }
+
+  private static void bookMany(Heap heap, String name, boolean goesEast) {
+    Points points = points(heap, name);
+    Train train = goesEast ? points.east : points.west;
+    for (int booked = 0; booked < 100; ) {
+      try {
+        heap.atomically(
+            List.of(train),
+            () -> {
+              train.sold++;
+              points.hashed.put("pat", points.hashed.get("pat") + 1);
+            });
+        booked++;
+      } catch (BatchRefusedException refused) {
+        assertThat(refused).isExactlyInstanceOf(BatchRefusedException.class);
+      }
+    }
+  }
+
+  private static void book(Heap heap, Train train, Points points, Plain kind) {
+    heap.atomically(
+        List.of(train),
+        () -> {
+          train.sold++;
+          kind.write.to(points, kind.read.from(points) + 1);
+        });
+  }
+
+  /** The rival stores 10 between the body's read and its write. */
+  private static void race(String name, TestNode rival, Plain place, Read read, Write write) {
+    one.run(
+        heap -> {
+          points(heap, name);
+          hasRead = new CountDownLatch(1);
+          isChanged = new CountDownLatch(1);
+        });
+    Pending<Void> body =
+        one.start(
+            heap -> {
+              Points points = points(heap, name);
+              heap.atomically(
+                  List.of(points.east),
+                  () -> {
+                    int seen = read.from(points);
+                    awaitRival();
+                    points.east.sold++;
+                    write.to(points, seen + 1);
+                  });
+            });
+    one.run(heap -> hasRead.await());
+    rival.run(heap -> place.write.to(points(heap, name), 10));
+    one.run(heap -> isChanged.countDown());
+    body.get();
+  }
+
+  private static void awaitRival() {
+    hasRead.countDown();
+    try {
+      isChanged.await();
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static List<Integer> stateOf(String name, Plain kind) {
+    return other.call(
+        heap -> {
+          Points points = points(heap, name);
+          return heap.snapshot(() -> List.of(points.east.sold, kind.read.from(points)));
+        });
+  }
+
+  private static Points points(Heap heap, String name) {
+    return heap.root(name, Points::new);
+  }
+}
