@@ -62,6 +62,7 @@ final class CallLine {
     private boolean keepsFailing;
 
     private long passedAtTimeOut;
+    private long passedAtLack;
 
     Holder(NodeStream stream) {
       this.stream = stream;
@@ -284,6 +285,18 @@ final class CallLine {
       return false;
     }
     by.passedAtTimeOut = by.passed;
+    return true;
+  }
+
+  /**
+   * Returns whether a call is the first of its window whose code or class the holder lacks. Its
+   * caller takes the lock, and can then serve the others. If all did, the lock would visit each.
+   */
+  boolean isFirstToMeetLack(OpenCall call, Holder by) {
+    if (call.place <= by.passedAtLack) {
+      return false;
+    }
+    by.passedAtLack = by.passed;
     return true;
   }
 

@@ -74,6 +74,8 @@
  *     <td>The holder
  * <tr><td>After 1 s in a line that has had no answer for that long
  *     <td>The stripe
+ * <tr><td>If the holder lacks its code or a class, and an earlier call's node is to take over
+ *     <td>The stripe
  * <tr><td>When its turn comes, if there was no room for its arguments
  *     <td>The stripe
  * <tr><td>If its caller takes it back before its body has begun: for a move, or at its time limit. From level 4

@@ -49,7 +49,7 @@ class CallRoomTest {
   }
 
   private void answer(long number) {
-    holder.say(s -> s.reply(2, number, 0, parcel("done")));
+    holder.say(s -> s.reply(2, number, 1, parcel("done")));
     stripe.pass(20);
   }
 
@@ -87,7 +87,7 @@ class CallRoomTest {
     crowd.heard();
 
     stripe.pass(600);
-    holder.say(s -> s.reply(2, 2, 0, parcel("done")));
+    holder.say(s -> s.reply(2, 2, 1, parcel("done")));
     crowd.hangUp();
     stripe.pass(20);
     late.hears("declined 1");

@@ -354,6 +354,23 @@ class CallsTest {
     visitors.get(3).hears("grant #1 WRITE", "recall #1 NONE");
   }
 
+  @Test
+  void ofTheCallsWhoseClassTheHolderLacks_onlyTheFirstIsSentToTakeTheLock() {
+    crowdTheLock();
+    offer(300, 0);
+    offer(301, 0);
+    caller.heard();
+
+    for (long call : new long[] {2, 300, 301}) {
+      holder.say(s -> s.reply(CALLER, call, Answers.HOLDERS_FAULT, Answers.sentBack("lacks")));
+    }
+    caller.hears("answered 2 lacks", "declined 300", "declined 301");
+
+    offer(302, 0);
+    holder.say(s -> s.reply(CALLER, 302, Answers.HOLDERS_FAULT, Answers.sentBack("lacks")));
+    caller.hears("answered 302 lacks");
+  }
+
   private void crowdTheLock() {
     warmTheLock();
     offer(2, 0);
