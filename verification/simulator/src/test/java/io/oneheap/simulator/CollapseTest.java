@@ -2,14 +2,17 @@ package io.oneheap.simulator;
 
 import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Partitions;
 import io.oneheap.simulator.cluster.Setup;
+import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.faults.SimulatedOperator;
 import io.oneheap.simulator.world.World;
+import io.oneheap.stripe.settings.ServerSettings;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,6 +181,26 @@ class CollapseTest {
 
     assertThat(shipped).isGreaterThan(inPlace / 9);
     assertThat(inPlace).isGreaterThan(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aHolderOfDelegatedCallsThatStandsStill(int stripes) {
+    begin(stripes, 40, 4, 600);
+    rush.delegates = true;
+    rush.start();
+    sim.world.runFor(4 * SECOND);
+    int rate = rateFor(SECOND);
+    int handOffs = rush.handOffs;
+
+    SimulatedNode holder = requireNonNull(rush.holder());
+    rush.hasFaults = true;
+    rush.mayExpire.add(holder);
+    sim.faults.pause(holder);
+    sim.world.runFor(ServerSettings.LEASE_NANOS + 2 * SECOND);
+
+    assertThat(rateFor(2 * SECOND)).isGreaterThan(rate * 2 / 3);
+    assertThat(rush.handOffs - handOffs).isLessThanOrEqualTo(8);
   }
 
   private int rateFor(long nanos) {

@@ -25,6 +25,8 @@ final class OpenCall {
     TOLD,
     /** It is being declined for its age, and its caller is to take the lock. */
     TOO_SLOW,
+    /** It is being declined because its holder is slow or gone, and its caller is to call again. */
+    GIVEN_UP,
     CLOSED;
 
     /** Returns whether it awaits a save or a node, and so can time out. */

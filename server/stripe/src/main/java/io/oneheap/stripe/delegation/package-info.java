@@ -92,9 +92,9 @@
  * has an answer already, or its caller has expired.
  *
  * <p>Every failure <i>declines</i> the call, which is an answer too. A decline counts against the
- * call, unless that was handed back, or a stripe that it needs has changed its active or is away.
- * After two the caller does the work in place. A delegated call does so after one, unless its
- * node's calls on that lock were being answered.
+ * call, unless that was handed back, or was not the oldest of a slow or lost holder, or a stripe
+ * that it needs has changed its active or is away. After two the caller does the work in place. A
+ * delegated call does so after one, unless its node's calls on that lock were being answered.
  *
  * <p>Once an outage has lasted for the time limit, a thread whose call has come back for 3 s waits
  * in the lock's queue, where it can tell whether it must throw. It calls again when the outage ends
