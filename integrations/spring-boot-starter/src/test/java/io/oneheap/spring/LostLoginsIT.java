@@ -149,7 +149,7 @@ class LostLoginsIT extends OnTripSite {
   }
 
   @Test
-  @ExpectedToFail("login-stalls-session-lookups")
+  @ExpectedToFail(value = "login-stalls-session-lookups", withExceptions = AssertionError.class)
   void aPageLooksUpASessionWithoutWaitingForItsLogin() {
     var login = logIn(user, a, "after=" + gate);
     await(() -> a.events("at " + gate) == 1);

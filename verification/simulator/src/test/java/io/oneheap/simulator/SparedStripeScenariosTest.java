@@ -160,7 +160,9 @@ class SparedStripeScenariosTest extends StripesStory {
   }
 
   @Test
-  @ExpectedToFail("reader-keeps-healthy-lock: the lock keeps what its last holder depended on")
+  @ExpectedToFail(
+      value = "reader-keeps-healthy-lock: the lock keeps what its last holder depended on",
+      withExceptions = AssertionError.class)
   void aLockPassesOnOnceAThreadThatOnlyReadTheAbsentStripeUnderItHasFailed() {
     try {
       succeeds(a.thread().increment(one.field()).increment(two.field()));

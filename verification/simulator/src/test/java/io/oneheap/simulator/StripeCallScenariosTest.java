@@ -468,6 +468,16 @@ class StripeCallScenariosTest extends StripesStory {
   }
 
   @Test
+  @ExpectedToFail(value = "logging-section-stays-in-place", withExceptions = AssertionError.class)
+  void suchASectionIsShippedLikeOneThatPrintsNothing() {
+    heatTheLock();
+    printAround(OTHER_ACCOUNT, "after");
+    takesEffect();
+    a.execute(payer.strand.waiter.outputTurn::end);
+    assertThat(shipped()).isEqualTo(2);
+  }
+
+  @Test
   void theNodePrintsForACallerThatHasGivenUp() {
     begin(TWO_STRIPES.withTimeLimit(100 * MILLISECOND));
     heatTheLock();
