@@ -29,6 +29,8 @@ class Job:
     """Whether it starves whatever runs beside it."""
     cores: int = USUAL_CORES
     has_ports: bool = True
+    is_slow: bool = False
+    """Whether it runs only with --slow."""
 
 
 def all_jobs() -> Iterator[Job]:
@@ -38,7 +40,7 @@ def all_jobs() -> Iterator[Job]:
     yield Job("model", ["verification/model/check"], cores=1, has_ports=False)
     for case in sorted(ROOT.glob("verification/cases/*/*/run")):
         name = f"{case.parts[-3]}/{case.parts[-2]}"
-        yield Job(f"cases/{name}", ["verification/cases/judge", name])
+        yield Job(f"cases/{name}", ["verification/cases/judge", name], is_slow=case.parts[-3] == "slow")
 
 
 def module_jobs(module: Path) -> Iterator[Job]:

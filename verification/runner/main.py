@@ -27,6 +27,7 @@ def main() -> int:
     parser.add_argument("patterns", nargs="*", metavar="PATTERN", help="run only jobs whose names match")
     parser.add_argument("--no-build", action="store_true", help="use what the last run built")
     parser.add_argument("--quick", action="store_true", help="leave out the style checks")
+    parser.add_argument("--slow", action="store_true", help="also run the cases in verification/cases/slow")
     parser.add_argument("--list", action="store_true", help="print the jobs' names, and run none")
     parser.add_argument("--record", action="store_true", help=f"keep the times in {SECONDS.name}")
     options = parser.parse_args()
@@ -35,9 +36,11 @@ def main() -> int:
     if not options.no_build and not build():
         return 1
     wanted = re.compile("|".join(options.patterns))
-    jobs = [job for job in all_jobs() if wanted.search(job.name) and not (options.quick and job.name == "lint")]
+    known = list(all_jobs())
+    jobs = [job for job in known if wanted.search(job.name) and not (options.quick and job.name == "lint")]
+    jobs = [job for job in jobs if options.slow or not job.is_slow]
     if not jobs:
-        parser.error("no job matches; --list shows their names")
+        parser.error("no job matches; --list --slow shows their names")
     if options.list:
         print(*(job.name for job in jobs), sep="\n")
         return 0
@@ -47,7 +50,7 @@ def main() -> int:
     began = time.monotonic()
     results = run_all(jobs)
     if options.record:
-        kept = seconds if options.patterns else {}
+        kept = {job.name: seconds[job.name] for job in known if job.name in seconds}
         kept |= {result.job.name: round(result.seconds) for result in results}
         SECONDS.write_text(json.dumps(kept, indent=0, sort_keys=True) + "\n")
 
