@@ -1,6 +1,6 @@
 # Which open cases CI runs
 
-**The problem.** Each open bug needs a test that is expected to fail. For 0.3.1, 71 such cases were added. Together they took about 90 minutes on four crowded cores, which is 11 minutes more for CI with its eight jobs at once.
+**The problem.** Each open bug needs a test that is expected to fail. For 0.3.1, 70 such cases were added. Together they took about 85 minutes on four crowded cores, which is 11 minutes more for CI with its eight jobs at once.
 Time was the lesser risk. A case exits with 2 if its control fails, and that fails the build. Many controls bound a stall, a rate or a count of elections, so a busy machine could refuse a right change.
 
 | Option | Result |
@@ -8,7 +8,7 @@ Time was the lesser risk. A case exits with 2 if its control fails, and that fai
 | Run them all | Not tried in CI, for those two reasons |
 | Let a broken open case pass | Not built. A case that no longer compiles would then show nothing, unnoticed |
 | Make each a JUnit test | No time. Most need real processes, and a test that passes by chance fails the build |
-| **Run the quick cases whose controls wait only for conditions, and keep the others in `verification/cases/slow`** | Chosen. CI gains 24 cases, of about 15 minutes on four cores in all |
+| **Run the quick cases whose controls wait only for conditions, and keep the others in `verification/cases/slow`** | Chosen. CI gains 24 cases, of 13 minutes on four cores in all |
 
 **The cost:** a slow case can break unnoticed, until someone runs `verification/run --slow`.
 
