@@ -4,8 +4,11 @@
 - **Showed:** a release renamed `balance` to `cents`. A wallet with 5,000 read 0, with no exception and no line in the log.
 - **Cause:** fields match by name, and nothing looked at a stored field that the class no longer had. A session's copies had the same flaw.
 - **Fix:** a version that is the first to have a field, and lacks a stored one of its type, throws as it first uses the class. It names the line for a rename, and the one for a new field.
-- **Test:** `EditedNamesIT.aRenamedFieldWithNoLine`, and `DeployIT.soIsAFieldThatIsRenamedWithNoLine`.
+- **Test:** `EditedNamesIT.aRenamedFieldWithNoLine`, and two in `DeployIT`.
 - **Cost:** a release that does remove one field and add another of its type needs a line. A class that lacks a stored field has one more entry in the type table.
+
+As first landed, it also refused to cache a result with such a field, though an entry of the old shape is only a miss. Now a cached result may list the class, and the heap keeps the doubt.
+On that node an older object's field then throws, and on any other so does a first use outside a cache.
 
 The heap cannot tell which version is the older. If the newer one is the first ever to use the class, the older needs the line, as in `AddedFieldsIT.theNewVersionMayComeFirst`, which was given one.
 

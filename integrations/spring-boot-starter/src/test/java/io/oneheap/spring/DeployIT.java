@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -244,7 +245,37 @@ class DeployIT {
   }
 
   @Test
-  void soIsAFieldThatIsRenamedWithNoLine(@TempDir Path directory) throws IOException {
+  void aCachedResultNeedsNoLineForARenamedField(@TempDir Path directory) throws IOException {
+    String before = QUOTES.formatted("int fare", "40", "Stop", "GOLD");
+    String after = QUOTES.formatted("int price", "45", "Stop", "GOLD");
+    String stored =
+        """
+        @GetMapping("/stored")
+        String stored() { return "" + io.oneheap.Heap.connect().root("quote", () -> load("quote")); }
+        @GetMapping("/quoteLoads")
+        """;
+    UnaryOperator<String> storing = code -> code.replace("@GetMapping(\"/quoteLoads\")", stored);
+    try (LocalCluster servers =
+            LocalCluster.start(directory.resolve("heap"), SiteNode.SERVERS.withSize(1));
+        SiteNode old = launch(servers, directory.resolve("old"), storing.apply(before));
+        SiteNode next = launch(servers, directory.resolve("next"), storing.apply(after));
+        SiteNode later = launch(servers, directory.resolve("later"), storing.apply(after))) {
+      String cached = "/cached?key=k&what=quote";
+      assertThat(old.awaitServing().get(cached)).isEqualTo("Quote[fare=40]");
+      assertThat(old.get("/stored")).isEqualTo("Quote[fare=40]");
+      assertThat(next.awaitServing().get(cached)).isEqualTo("Quote[price=45]");
+      assertThat(next.get(cached)).isEqualTo("Quote[price=45]");
+      assertThat(next.number("/quoteLoads")).isOne();
+      for (SiteNode node : List.of(next, later.awaitServing())) {
+        assertThat(new Client().visit(node, "/stored").statusCode()).isEqualTo(500);
+        assertThat(Files.readString(node.process().log())).contains("Quote#price = fare");
+      }
+      assertThat(later.get(cached)).isEqualTo("Quote[price=45]");
+    }
+  }
+
+  @Test
+  void aFieldOfACopyThatIsRenamedWithNoLineIsRefused(@TempDir Path directory) throws IOException {
     String renamed = withFields("long cents;", "cents");
     Path listed = withRenames(directory.resolve("listed"), "~Fare#cents = balance");
     try (LocalCluster servers =

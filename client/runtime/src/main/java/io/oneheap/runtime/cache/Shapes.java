@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.node.object.Handle;
+import io.oneheap.runtime.fields.DroppedFields;
 import io.oneheap.runtime.fields.Layout;
 import io.oneheap.runtime.sharing.Reach;
 import io.oneheap.runtime.sharing.Shared;
@@ -45,8 +46,7 @@ final class Shapes {
   static String of(Object result) {
     Set<Kind> kinds = new HashSet<>();
     Set<String> parts = new TreeSet<>();
-    Reach.walk(
-        result,
+    Reach.Visitor listing =
         new Reach.Visitor() {
           @Override
           public void object(Kind kind) {
@@ -63,7 +63,8 @@ final class Shapes {
               parts.add("v" + Kinds.typeOf(kind.forInstance(value)) + ":" + constant);
             }
           }
-        });
+        };
+    DroppedFields.forCachedResult(() -> Reach.walk(result, listing));
     return String.join("\n", parts);
   }
 

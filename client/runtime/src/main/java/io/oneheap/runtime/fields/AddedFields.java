@@ -85,6 +85,11 @@ public final class AddedFields {
         .make();
   }
 
+  /** Has an older object's field throw, since it may be an unlisted rename. */
+  void doubt(Field field, String question) {
+    initialValues.set(List.of(fields).indexOf(field), new InitialValue.Doubted(question));
+  }
+
   /** Returns the slot value for a null. */
   @Nullable Object nullFor(int number) {
     return isAlwaysFilled[number] ? storedNull : null;
