@@ -37,6 +37,18 @@ And the active remembers which locks no missing node can have, where each reques
 - **Wrong guess: loads from an array of filters overlap, so 200 of them cost little.** They still took two thirds as long as the names.
 - **Wrong guess: the work for each check-in matters.** Going through the awaited locks and the latest changes took 18 ms each, for all 200 nodes together.
 
+## How many slices at once
+
+Three runs of each, in turn, with only 15 s of load before the kill, so in colder code. The switches were two lines, and were not kept.
+
+| | Last welcome, s | Named, s | Median under 100 ms for good, s | Slowest request, s |
+|---|---|---|---|---|
+| 16 | 1.1, 0.7, 0.7 | 3.4, 4.0, 3.9 | 2.3, 2.5, 2.3 | 1.8, 1.4, 1.8 |
+| 16, but one while check-ins still come | 0.9, 0.6, 0.8 | 4.4, 3.0, 5.7 | 3.0, 1.8, 4.8 | 1.7, 1.1, 2.0 |
+| 48, but one while check-ins still come | 1.0, 0.8, 1.0 | 3.2, 2.7, 3.0 | 3.3, 2.5, 3.0 | 2.2, 1.7, 1.8 |
+
+**Wrong guess: the first nodes' names hold up the last nodes' check-ins.** Holding them back gained nothing beyond the noise. More slices end the naming sooner, and the backlog later.
+
 ## What is left
 
 | In the 1.1 to 1.7 s of check-ins | The main thread's time, ms |
@@ -46,3 +58,5 @@ And the active remembers which locks no missing node can have, where each reques
 | All of it | 660 to 750 |
 
 For the rest of that time the thread waited for a core, or for the driver. In the 4 s after the kill the JVM's compiler worked for 3.4 s. It had thrown code away at 152 places, in the network library, the JDK and the loop, and none stood out.
+
+In `bench day`, a real node with about 200,000 handles on the stripe took 70 ms for its check-in, and 87 ms for all its slices. That was its first failover.

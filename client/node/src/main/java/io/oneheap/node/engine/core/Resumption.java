@@ -17,7 +17,7 @@ import io.oneheap.protocol.message.ToStripe;
  * count again after the last.
  */
 final class Resumption {
-  /** A slice holds the node's mutex for a millisecond or two. */
+  /** A slice holds the node's mutex for a few milliseconds. */
   private static final int MAX_SLICE_IDS = 1 << 14;
 
   /** So small caches take the same steps as large ones, and tests reach those. */
