@@ -158,7 +158,9 @@ In an outage of 14 s, a bean with a local queue, `wait` and `notifyAll` paused o
 
 A block that reads shared data on most calls still runs at the speed of a hot lock. Nothing shows whether a write will rest on the read.
 
-**Left.** A block whose only use of shared data is by a thread that it starts, or by a task whose future it drops (`LateMonitorsIT.soDoesOneByAThreadThatItStarts`), and one that guards only a call to another server.
+[A later rule](../decisions/rule-named-monitors.md) replaces the habit for each object, and the lists of calls that hand over a task.
+
+**Left.** A block that guards only a call to another server.
 Also a service outside Spring that nobody names; and in any service, a class's or a static's monitor, a `ReentrantLock`, and a lock that is made after the naming. Those have only the checks above.
 
 **Tests.** `ServiceMonitorsIT`, `LateMonitorsIT`, `BeanMonitorsIT`, `NamedStatementsTest`.

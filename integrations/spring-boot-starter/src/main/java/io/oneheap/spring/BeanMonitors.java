@@ -4,6 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.Heap;
 import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.context.properties.bind.Bindable;
@@ -11,6 +15,7 @@ import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.core.env.Environment;
 import org.springframework.util.ClassUtils;
 import org.springframework.util.PatternMatchUtils;
+import org.springframework.util.StringUtils;
 
 /**
  * Has each singleton bean's monitors keep out the threads of every node, as they would in one JVM.
@@ -18,6 +23,15 @@ import org.springframework.util.PatternMatchUtils;
  */
 final class BeanMonitors implements BeanPostProcessor {
   private static final String LOCAL = "oneheap.beans.local-monitors";
+  private static final String NAME = "the bean %s (%s%s)";
+
+  private final Heap.@Nullable Connector agent =
+      ServiceLoader.load(Heap.Connector.class, Heap.class.getClassLoader())
+          .findFirst()
+          .orElse(null);
+
+  /** By name, the beans between the two looks. The second may be shown only a proxy. */
+  private final Map<String, Object> initializing = new ConcurrentHashMap<>();
 
   private final ConfigurableListableBeanFactory beans;
   private final String[] localNames;
@@ -31,25 +45,59 @@ final class BeanMonitors implements BeanPostProcessor {
 
   @Override
   public Object postProcessBeforeInitialization(Object bean, String name) {
-    return share(bean, name);
-  }
-
-  /** Meets the bean's proxy, if it has one, or else the locks that it has made meanwhile. */
-  @Override
-  public Object postProcessAfterInitialization(Object bean, String name) {
-    return share(bean, name);
-  }
-
-  private Object share(Object bean, String name) {
-    if (beans.containsBeanDefinition(name)
-        && beans.getMergedBeanDefinition(name).isSingleton()
-        && !PatternMatchUtils.simpleMatch(localNames, name)) {
-      // The class keeps unrelated applications apart. A proxy has a monitor of its own.
-      Class<?> type = ClassUtils.getUserClass(bean);
-      String proxy = type == bean.getClass() ? "" : ", proxy";
-      Heap.shareMonitors(
-          "the bean %s (%s%s)".formatted(name, type.getNestHost().getName(), proxy), bean);
+    if (isSingleton(name)) {
+      initializing.put(name, bean);
+      share(bean, name);
     }
     return bean;
+  }
+
+  /** Meets the locks that the bean has made meanwhile, and its proxy if it has one. */
+  @Override
+  public Object postProcessAfterInitialization(Object bean, String name) {
+    Object target = initializing.remove(name);
+    if (target != null && target != bean) {
+      share(target, name);
+    }
+    if (isSingleton(name)) {
+      share(bean, name);
+    }
+    return bean;
+  }
+
+  private boolean isSingleton(String name) {
+    return beans.containsBeanDefinition(name) && beans.getMergedBeanDefinition(name).isSingleton();
+  }
+
+  private void share(Object bean, String name) {
+    if (agent == null) {
+      return;
+    } else if (PatternMatchUtils.simpleMatch(localNames, name)) {
+      agent.keepMonitorLocal(bean);
+      return;
+    }
+    Class<?> type = ClassUtils.getUserClass(bean);
+    String proxy = type == bean.getClass() ? "" : ", proxy"; // It has a monitor of its own.
+    // The class keeps unrelated applications apart.
+    agent.shareMonitors(NAME.formatted(name, type.getNestHost().getName(), proxy), bean);
+    String first = agent.firstNameOf(type);
+    if (!first.equals(type.getName())) {
+      String firstHost = first.replaceFirst("\\$.*", "");
+      agent.shareMonitors(NAME.formatted(name, firstHost, proxy), bean);
+      agent.shareMonitors(NAME.formatted(nameBefore(name, type, first), firstHost, proxy), bean);
+    }
+  }
+
+  /** Returns the name that a bean had before its class was renamed, if it goes by its class. */
+  private static String nameBefore(String name, Class<?> type, String firstClass) {
+    if (name.equals(type.getName())) {
+      return firstClass;
+    }
+    return name.equals(defaultName(type.getName())) ? defaultName(firstClass) : name;
+  }
+
+  /** Does what Spring's {@code AnnotationBeanNameGenerator} does. */
+  private static String defaultName(String className) {
+    return StringUtils.uncapitalizeAsProperty(ClassUtils.getShortName(className));
   }
 }

@@ -4,6 +4,8 @@ import io.oneheap.Heap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.springframework.aop.framework.autoproxy.BeanNameAutoProxyCreator;
+import org.springframework.beans.factory.InitializingBean;
+import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
 import org.springframework.context.ApplicationContext;
@@ -21,9 +23,14 @@ import org.springframework.web.bind.annotation.RestController;
 public class OfficeSite {
   private final ApplicationContext context;
 
-  /** A service with two monitors. */
-  public static class Office {
-    private final Object lock = new Object();
+  /** A service with two monitors, one of which it makes as it is initialized. */
+  public static class Office implements InitializingBean {
+    private Object lock = new Object();
+
+    @Override
+    public void afterPropertiesSet() {
+      lock = new Object();
+    }
 
     public synchronized boolean meetsInMethod(int millis) {
       return meets(millis);
@@ -85,6 +92,14 @@ public class OfficeSite {
   @Bean
   Office optedOut() {
     return new Office();
+  }
+
+  /** Has another bean in a field. */
+  record Manager(Office office) {}
+
+  @Bean
+  Manager manager(@Qualifier("optedOut") Office office) {
+    return new Manager(office);
   }
 
   @Bean

@@ -127,7 +127,11 @@ public final class ClassWeaver {
       ListingWeaver.weave(reader, method);
       NameWeaver.weave(node.name, method);
       ClockWeaver.weave(method);
-      OutsideWeaver.weave(method, outline.reach() == Reach.INSTANCES);
+      if (shipping != null) {
+        OutsideWeaver.weaveProgram(method, hierarchy, shipping.hasRoom(method));
+      } else {
+        OutsideWeaver.weaveLibrary(method);
+      }
       if (!tooLargeToShip.contains(method.name + method.desc)) {
         ChangeWeaver.weave(node, method, variadic, hierarchy);
       }

@@ -84,7 +84,8 @@ public final class MethodReferences {
         || MonitorWeaver.hooks(call)
         || ReflectionWeaver.hooks(call)
         || ListingWeaver.hooks(call)
-        || (hierarchy.isNamed(node.name) && TimedCallWeaver.hooks(call))
+        || (hierarchy.isNamed(node.name)
+            && (TimedCallWeaver.hooks(call) || OutsideWeaver.hooksReference(call)))
         || guarded.test(call)) {
       MethodNode lambda = lambda("oneheap$lambda$" + node.methods.size(), site, call);
       node.methods.add(lambda);

@@ -36,6 +36,7 @@ import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
@@ -54,6 +55,8 @@ import org.objectweb.asm.tree.VarInsnNode;
  * the JIT still sees balanced monitors.
  */
 public final class MonitorWeaver {
+  private static final Type STRING = Type.getType(String.class);
+
   /** Object's final methods, by name and descriptor, and their hooks. */
   private static final Map<String, String> OBJECT_METHODS =
       Map.of(
@@ -111,7 +114,8 @@ public final class MonitorWeaver {
         weaver.weaveEnter(
             instruction,
             isWatched ? "entered" : "enteredUnwatched",
-            statements.sortsAt(method, instruction));
+            statements.sortsAt(method, instruction),
+            statements.nameAt(method, instruction));
       } else if (instruction.getOpcode() == MONITOREXIT && instruction.getPrevious() != null) {
         // One that an empty block has lost is in no list.
         weaver.weaveExit(instruction);
@@ -146,12 +150,12 @@ public final class MonitorWeaver {
     call.itf = false;
   }
 
-  private void weaveEnter(AbstractInsnNode enter, String hook, int sorts) {
+  private void weaveEnter(AbstractInsnNode enter, String hook, int sorts, String statement) {
     if (enter.getNext().getOpcode() == MONITOREXIT) { // How ecj compiles an empty block.
       code.set(
           enter.getNext(),
-          Code.hook(EmptyBlock.class, "enterAndExit", VOID_TYPE, OBJECT, INT_TYPE));
-      code.insert(enter, new IntInsnNode(BIPUSH, sorts));
+          Code.hook(EmptyBlock.class, "enterAndExit", VOID_TYPE, OBJECT, INT_TYPE, STRING));
+      code.insert(enter, Code.listOf(new IntInsnNode(BIPUSH, sorts), new LdcInsnNode(statement)));
       code.set(enter, new InsnNode(POP));
       return;
     }
@@ -164,7 +168,7 @@ public final class MonitorWeaver {
             .orElseThrow(MonitorWeaver::unknownShape)
             .handler;
     Temporary monitor = monitorIn(variable);
-    code.insertBefore(enter, monitorFor(sorts));
+    code.insertBefore(enter, monitorFor(sorts, statement));
     code.insertBefore(enter, Code.listOf(new InsnNode(DUP), monitor.store()));
     LabelNode start = new LabelNode();
     LabelNode end = new LabelNode();
@@ -172,12 +176,13 @@ public final class MonitorWeaver {
     method.tryCatchBlocks.add(0, new TryCatchBlockNode(start, end, handler, null));
   }
 
-  private static InsnList monitorFor(int sorts) {
+  private static InsnList monitorFor(int sorts, String statement) {
     return sorts == 0
         ? Code.listOf(Code.hook(Monitors.class, "monitorFor", OBJECT, OBJECT))
         : Code.listOf(
             new IntInsnNode(BIPUSH, sorts),
-            Code.hook(Monitors.class, "monitorFor", OBJECT, OBJECT, INT_TYPE));
+            new LdcInsnNode(statement),
+            Code.hook(Monitors.class, "monitorFor", OBJECT, OBJECT, INT_TYPE, STRING));
   }
 
   private void weaveExit(AbstractInsnNode exit) {

@@ -9,6 +9,7 @@ import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.LDC;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
 
+import io.oneheap.runtime.jvm.BlockCode;
 import io.oneheap.runtime.sharing.MonitorNames;
 import java.util.HashMap;
 import java.util.Map;
@@ -60,6 +61,9 @@ final class NamedStatements {
   /** By a block's {@code monitorenter}, or by a synchronized method. */
   private final Map<Object, Integer> sorts = new HashMap<>();
 
+  /** Likewise. */
+  private final Map<Object, String> names = new HashMap<>();
+
   private NamedStatements() {}
 
   /** Comes before any pass has changed the class. */
@@ -72,12 +76,15 @@ final class NamedStatements {
   private void collect(String owner, MethodNode method) {
     if ((method.access & (ACC_SYNCHRONIZED | ACC_STATIC)) == ACC_SYNCHRONIZED) {
       sorts.put(method, ALL);
+      names.put(method, BlockCode.nameOf(owner, method, BlockCode.WHOLE_METHOD));
     }
+    int place = 0;
     @Nullable Frame<SourceValue>[] frames = null;
     for (AbstractInsnNode enter : method.instructions) {
       if (enter.getOpcode() == MONITORENTER) {
         frames = frames != null ? frames : analyze(owner, method);
         Frame<SourceValue> frame = frames[method.instructions.indexOf(enter)];
+        names.put(enter, BlockCode.nameOf(owner, method, place++));
         sorts.put(enter, frame == null ? 0 : sortsOf(frame.getStack(frame.getStackSize() - 1)));
       }
     }
@@ -114,5 +121,10 @@ final class NamedStatements {
    */
   int sortsAt(MethodNode method, AbstractInsnNode enter) {
     return sorts.getOrDefault(enter, sorts.getOrDefault(method, 0));
+  }
+
+  /** Takes the same, and returns the name by which the runtime finds the statement's code. */
+  String nameAt(MethodNode method, AbstractInsnNode enter) {
+    return names.getOrDefault(enter, names.getOrDefault(method, ""));
   }
 }

@@ -99,7 +99,7 @@ final class IdBlocks {
 
   /** Uses a strand of its own, so that the caller's drafts stay private. */
   private long reserve(int stripe) {
-    Strand strand = node.newStrand();
+    Strand strand = node.newOwnStrand();
     Handle bucket = node.handle(Ids.bucket(Ids.counter(stripe)));
     node.acquire(strand, bucket, Mode.WRITE);
     try {

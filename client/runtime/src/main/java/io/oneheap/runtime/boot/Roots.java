@@ -97,6 +97,7 @@ final class Roots {
   }
 
   Object get(String name, Supplier<?> initial) {
+    node.strand().usesSharedData(); // Before other threads can wait for this one's naming.
     long thread = ThreadIds.current();
     Naming outer = naming.put(thread, new Naming(Thread.currentThread(), name));
     try {

@@ -47,6 +47,7 @@ final class LeasedSemaphore extends Semaphore implements HeapBacked {
   private static void begin(int permits) {
     requireNotNegative(permits);
     Traps.trap("uses heap.permits");
+    Shared.node().strand().usesSharedData(); // The ledger has strands of its own.
   }
 
   private boolean await(int permits, TimeLimit limit) throws InterruptedException {

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class LockOperations {
   private LockOperations() {}
 
-  public static Lock named(String name) {
-    return new NamedLock(name);
+  public static Lock named(String name, String shownAs) {
+    return new NamedLock(name, shownAs);
   }
 
   /** Returns an object's monitor as an explicit lock. */

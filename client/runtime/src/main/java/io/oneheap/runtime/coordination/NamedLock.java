@@ -12,9 +12,9 @@ final class NamedLock implements Lock {
   final LockCore core = new LockCore(false, false);
   private final String name;
 
-  NamedLock(String name) {
-    this.name = name;
-    core.oneheapHandle(MonitorLocks.named(name));
+  NamedLock(String name, String shownAs) {
+    this.name = shownAs;
+    core.oneheapHandle(MonitorLocks.named(name, shownAs));
   }
 
   @Override

@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNull;
 public final class EmptyBlock {
   private EmptyBlock() {}
 
-  public static void enterAndExit(Object object, int sorts) {
-    Object monitor = requireNonNull(Monitors.monitorFor(object, sorts));
+  public static void enterAndExit(Object object, int sorts, String statement) {
+    Object monitor = requireNonNull(Monitors.monitorFor(object, sorts, statement));
     try {
       synchronized (monitor) {
         Monitors.entered(monitor);

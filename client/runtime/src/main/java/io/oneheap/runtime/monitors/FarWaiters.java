@@ -6,10 +6,8 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.jvm.Background;
-import io.oneheap.runtime.sharing.MonitorHabit;
-import io.oneheap.runtime.sharing.MonitorHabit.Unawaited;
-import io.oneheap.runtime.sharing.MonitorVisit;
 import io.oneheap.runtime.sharing.Shared;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -34,31 +32,40 @@ final class FarWaiters {
    * Returns whether the thread must take the lock and wake them. If the answer is slow to come, as
    * in an outage, another thread wakes them later.
    */
-  static boolean mustBeWoken(MonitorVisit visit) {
-    if (!visit.strand.mayTakeAnyLock()) {
-      return false;
-    } else if (visit.strand.hasUnpublishedWork()) {
+  static boolean mustBeWoken(Visit visit) {
+    if (visit.strand.hasUnpublishedWork()) {
       return true; // A waiter that comes later would not see it yet.
     }
-    Node node = Shared.node();
-    MonitorHabit habit = visit.requireHabit();
-    Unawaited known = habit.unawaited;
-    if (known != null && node.lookUps.stillHasGrant(known.lock(), known.grant())) {
-      return false;
+    Door door = visit.door();
+    for (Handle lock : door.locksOf(visit.monitor)) {
+      if (mustBeWoken(visit.strand, lock, door.unawaited)) {
+        return true;
+      }
     }
-    Handle lock = known != null ? known.lock() : NamedMonitors.lockOf(visit);
-    return visit.strand.holds(lock)
-        || (!OWED.contains(lock) && node.apart(reader -> ask(reader, lock, habit)));
+    return false;
   }
 
-  private static boolean ask(Strand reader, Handle lock, MonitorHabit habit) {
+  private static boolean mustBeWoken(Strand strand, Handle lock, Map<Handle, Long> unawaited) {
+    Node node = Shared.node();
+    Long grant = unawaited.get(lock);
+    if (grant != null && node.lookUps.stillHasGrant(lock, grant)) {
+      return false;
+    }
+    unawaited.remove(lock);
+    return strand.holds(lock)
+        || (!OWED.contains(lock) && ask(node.newOwnStrand(), lock, unawaited));
+  }
+
+  private static boolean ask(Strand reader, Handle lock, Map<Handle, Long> unawaited) {
     Node node = Shared.node();
     try {
       if (node.acquire(reader, lock, Mode.READ, PATIENCE_NANOS)) {
         try {
           long grant = reader.locks().tokenOf(lock);
           boolean areAny = Waiters.onMonitor(lock).areAny(reader);
-          habit.unawaited = areAny ? null : new Unawaited(lock, grant);
+          if (!areAny) {
+            unawaited.put(lock, grant);
+          }
           return areAny;
         } finally {
           node.releaseUnchanged(reader, lock);
@@ -67,7 +74,7 @@ final class FarWaiters {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (HeapException lost) {
-      habit.unawaited = null;
+      unawaited.remove(lock);
     }
     if (OWED.add(lock)) {
       Background.start(() -> wakeLater(lock));

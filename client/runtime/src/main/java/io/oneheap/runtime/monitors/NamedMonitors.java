@@ -1,185 +1,162 @@
 package io.oneheap.runtime.monitors;
 
-import io.oneheap.node.api.Node;
-import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
-import io.oneheap.protocol.Mode;
-import io.oneheap.runtime.calls.SignalHooks;
+import io.oneheap.runtime.monitors.Visit.State;
 import io.oneheap.runtime.sharing.HeldMonitors;
-import io.oneheap.runtime.sharing.MonitorHabit;
-import io.oneheap.runtime.sharing.MonitorLocks;
 import io.oneheap.runtime.sharing.MonitorNames;
-import io.oneheap.runtime.sharing.MonitorVisit;
-import io.oneheap.runtime.sharing.MonitorVisit.State;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.SharedCode;
 import io.oneheap.runtime.types.JoinedHeap;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The monitors of unshared objects that have {@link MonitorNames}. A thread always takes the real
- * monitor, and has the shared lock of the name before it first uses shared data in there. What it
- * does until then cannot affect another node, and a thread that uses none never leaves its own.
+ * monitor. It takes the names' shared locks before the first step whose result could show that it
+ * did not have them from the start:
  *
- * <p>A {@link MonitorHabit} says whether the shared lock is taken ahead of the real monitor. Not
- * for programs.
+ * <ul>
+ *   <li>a use of shared data, in the heap or outside it;
+ *   <li>another lock or a reading of a clock, if the statement may use shared data after one. Its
+ *       code says so ({@link SharedCode}), or it has done so before ({@link Habit}).
+ * </ul>
+ *
+ * <p>A thread that comes to neither never leaves its node. A statement that mostly needs the locks
+ * takes them ahead of the real monitor, which is faster: see {@link Door}. Not for programs.
  */
 public final class NamedMonitors {
-  /** The threads that are asking for a shared lock. The JVM cannot show whom they wait for. */
-  private static final Map<Thread, Handle> ENTERING = new ConcurrentHashMap<>();
-
   private static final Runnable BEFORE_USE = NamedMonitors::beforeUse;
+
+  /** Spares most programs any other look. A thread needs to see only its own write. */
+  private static boolean isUsed;
 
   private NamedMonitors() {}
 
   /** Precedes {@code monitorenter}. A thread that is inside already goes on as it came in. */
-  static void enter(Object monitor, int sorts) {
+  static void enter(Object monitor, int sorts, String statement) {
     if (!JoinedHeap.exists() || !MonitorNames.has(monitor, sorts) || Thread.holdsLock(monitor)) {
       return;
     }
-    Strand strand = Shared.node().strand();
-    if (!strand.mayTakeAnyLock()) {
-      return;
+    if (!isUsed) {
+      isUsed = true;
     }
     HeldMonitors held = HeldMonitors.current();
-    MonitorVisit visit = new MonitorVisit(monitor, strand, held.visit);
+    Visit visit = new Visit(monitor, statement, Shared.node().strand(), Visit.innermost(held));
+    Door door = visit.doorIfAny();
     if ((sorts & MonitorNames.COPIES) != 0 && MonitorNames.isCopy(monitor)) {
-      stayEarly(visit);
-    }
-    if (visit.isEarly()) {
-      takeEarly(visit);
+      visit.door().comeEarly(visit, false);
+    } else if (door != null && (isEarlyByHabit(visit) || door.isKeptByBody())) {
+      door.comeEarly(visit, true);
     }
     held.visit = visit;
   }
 
-  private static void stayEarly(MonitorVisit visit) {
-    MonitorHabit habit = visit.requireHabit();
-    if (!habit.isAlwaysEarly()) {
-      synchronized (visit.monitor) {
-        habit.stayEarly();
-      }
+  private static boolean isEarlyByHabit(Visit visit) {
+    Habit habit = Habit.find(visit);
+    if (habit != null) {
+      habit.visited();
     }
-  }
-
-  private static void takeEarly(MonitorVisit visit) {
-    visit.strand.usesSharedData(); // The monitors around this one take their locks first.
-    Handle lock = lockOf(visit);
-    boolean isKept = visit.strand.holds(lock);
-    while (visit.lock == null && visit.isEarly()) {
-      if (!isKept) {
-        NamedWaits.letWokenPass(lock);
-      }
-      acquire(visit, lock);
-      if (visit.isEarly() && (isKept || !NamedWaits.isRetaken(lock))) {
-        visit.lock = lock;
-        SignalHooks.entering(visit.monitor);
-      } else { // A thread inside needs the lock, or may, since the habit has changed.
-        Shared.node().releaseUnchanged(visit.strand, lock);
-      }
-    }
-  }
-
-  static Handle lockOf(MonitorVisit visit) {
-    return MonitorLocks.named("the monitor of " + MonitorNames.of(visit.monitor));
-  }
-
-  private static void acquire(MonitorVisit visit, Handle lock) {
-    Node node = Shared.node();
-    if (node.hotLocks().isSought(lock)) {
-      HotLockAdvice.giveForNamed(node, visit.monitor);
-    }
-    lock.hasOpenTurns = true; // Such a lock is often hot, and its sections brief.
-    ENTERING.put(Thread.currentThread(), lock);
-    try {
-      node.acquireMonitor(visit.strand, lock);
-    } finally {
-      ENTERING.remove(Thread.currentThread());
-    }
+    // The monitors around it would have to take their locks first, and may not need them.
+    return habit != null
+        && habit.isEarly()
+        && (visit.outer == null || visit.outer.state == State.SHARED);
   }
 
   /** Follows {@code monitorenter}, for any unshared monitor. */
   static void entered(HeldMonitors held) {
-    MonitorVisit visit = held.visit;
+    Visit visit = Visit.innermost(held);
     if (visit == null || visit.state != State.OUTSIDE) {
       return;
     }
     visit.monitors = held.count();
-    cameIn(visit);
-    MonitorHabit habit = visit.habit;
-    if (habit != null) {
-      Strand strand = visit.strand;
-      habit.visited(visit.lock != null && !strand.isAtomic() && strand.holds(visit.lock));
+    visit.state = State.LOCAL;
+    Door door = visit.doorIfAny();
+    if (door != null && visit.hasLocks()) {
+      door.cameEarly(visit);
+    } else if (door != null) {
+      door.cameLate(visit);
     }
     watch(visit);
   }
 
-  /** Follows an entry, or a wait, with no shared lock. The habit may have changed meanwhile. */
-  static void cameIn(MonitorVisit visit) {
-    try {
-      if (visit.lock == null && visit.isEarly()) {
-        visit.strand.usesSharedData();
-        Handle lock = lockOf(visit);
-        NamedWaits.retake(visit.monitor, lock);
-        tookInside(visit, lock);
-      }
-    } finally {
-      visit.state = State.LOCAL;
-    }
-  }
-
-  private static void tookInside(MonitorVisit visit, Handle lock) {
-    visit.lock = lock;
-    if (visit.strand.isAtomic()) {
-      visit.requireHabit().turnEarly(); // The body keeps the lock, and may come to the door again.
-    }
-  }
-
   /** Has the next use of shared data reported, if a visit from this one outwards needs that. */
-  static void watch(MonitorVisit visit) {
+  static void watch(Visit visit) {
     visit.strand.beforeNextUse(visit.state == State.SHARED ? null : BEFORE_USE);
   }
 
   /** Precedes a call that may reach data outside the heap which other nodes use too. */
   public static void reachingOut() {
-    if (JoinedHeap.exists()) {
-      MonitorVisit visit = HeldMonitors.current().visit;
-      if (visit != null) {
-        visit.strand.usesSharedData();
+    Visit visit = isUsed ? Visit.innermost(HeldMonitors.current()) : null;
+    if (visit != null) {
+      visit.strand.usesSharedData();
+    }
+  }
+
+  /** Precedes a step that may take an unshared lock, or read a clock. */
+  public static void beforeLockOrClock() {
+    Visit visit = isUsed ? Visit.innermost(HeldMonitors.current()) : null;
+    if (visit != null && visit.state != State.SHARED) {
+      beforeLockOrClock(visit);
+    }
+  }
+
+  /** Precedes the program's taking a real monitor. */
+  static void beforeMonitor(Object monitor) {
+    Visit visit = isUsed ? Visit.innermost(HeldMonitors.current()) : null;
+    if (visit != null && visit.state != State.SHARED && !Thread.holdsLock(monitor)) {
+      beforeLockOrClock(visit);
+    }
+  }
+
+  /** Judges each visit at its first such step. */
+  private static void beforeLockOrClock(Visit innermost) {
+    for (Visit visit = innermost; visit != null; visit = visit.outer) {
+      if (visit.state == State.LOCAL && !visit.hasLockedOrReadClock) {
+        visit.hasLockedOrReadClock = true; // First, since reading the code may come back here.
+        Habit habit = Habit.find(visit);
+        if ((habit != null && habit.usesAfterLockOrClock)
+            || SharedCode.followsLockOrClockIn(visit.statement)) {
+          visit.hasLockedOrReadClock = false; // That step has yet to come.
+          share(visit, innermost);
+          return;
+        }
       }
     }
   }
 
   private static void beforeUse() {
-    HeldMonitors held = HeldMonitors.current();
-    MonitorVisit innermost = held.visit;
-    if (innermost != null && innermost.strand.mayTakeAnyLock()) {
-      innermost.strand.beforeNextUse(null);
-      try {
-        share(innermost, held.count());
-      } finally {
-        watch(innermost);
-      }
+    Visit innermost = Visit.innermost(HeldMonitors.current());
+    if (innermost != null) {
+      share(innermost, innermost);
     }
   }
 
-  /** Takes the locks in the order in which the thread entered the monitors. */
-  private static void share(@Nullable MonitorVisit visit, int monitors) {
+  private static void share(Visit visit, Visit innermost) {
+    Strand strand = innermost.strand;
+    strand.beforeNextUse(null);
+    try {
+      shareOutermostFirst(visit);
+    } finally {
+      watch(innermost);
+    }
+  }
+
+  private static void shareOutermostFirst(@Nullable Visit visit) {
     if (visit == null || visit.state == State.SHARED) {
       return;
     }
-    share(visit.outer, monitors);
+    shareOutermostFirst(visit.outer);
     if (visit.state == State.OUTSIDE) {
       return;
     }
-    MonitorHabit habit = visit.requireHabit();
-    if (visit.lock == null) {
-      Handle lock = lockOf(visit);
-      acquire(visit, lock);
-      tookInside(visit, lock);
-      if (monitors > visit.monitors) {
-        habit.stayEarly(); // It has waited with an inner monitor, which one JVM never does.
-      }
+    Habit habit = Habit.of(visit);
+    if (visit.hasLockedOrReadClock && !habit.usesAfterLockOrClock) {
+      habit.usesAfterLockOrClock = true; // Before the wait, so that no other thread follows.
+    }
+    if (!visit.hasLocks()) {
+      VisitLocks.takeLate(visit);
+    }
+    if (!visit.hasLocks()) {
+      throw new IllegalStateException("A thread would use shared data without a monitor's lock.");
     }
     habit.used();
     visit.state = State.SHARED;
@@ -187,23 +164,24 @@ public final class NamedMonitors {
 
   /** Describes the monitor at which a thread waits, if the current one is inside that. */
   public static @Nullable String keepingOut(Thread waiter) {
-    Handle lock = ENTERING.get(waiter);
-    return lock != null && Shared.node().strand().holds(lock)
-        ? String.valueOf(lock.instance())
-        : null;
+    return VisitLocks.keepingOut(waiter);
   }
 
   /** Follows {@code monitorexit}, for any unshared monitor. */
   static void leave(HeldMonitors held, Object monitor) {
-    MonitorVisit visit = held.visit;
+    Visit visit = Visit.innermost(held);
     if (visit == null || visit.monitor != monitor || held.contains(monitor)) {
       return;
     }
     held.visit = visit.outer;
     visit.strand.beforeNextUse(null);
     try {
-      if (visit.lock != null) {
-        HeapLock.monitorOf(visit.lock).release(Mode.WRITE);
+      visit.leftMonitor();
+      if (visit.hasLocks() && visit.state == State.OUTSIDE) {
+        visit.door().withdraw();
+      }
+      if (visit.hasLocks()) {
+        VisitLocks.release(visit);
       }
     } finally {
       if (visit.outer != null) {

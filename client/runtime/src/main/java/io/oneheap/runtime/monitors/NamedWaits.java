@@ -2,144 +2,160 @@ package io.oneheap.runtime.monitors;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.api.Node;
-import io.oneheap.node.host.TimedCalls;
 import io.oneheap.node.object.Handle;
-import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.jvm.Background;
+import io.oneheap.runtime.monitors.Visit.State;
 import io.oneheap.runtime.sharing.HeldMonitors;
-import io.oneheap.runtime.sharing.MonitorVisit;
-import io.oneheap.runtime.sharing.MonitorVisit.State;
+import io.oneheap.runtime.sharing.MonitorLocks;
 import io.oneheap.runtime.sharing.Shared;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.List;
 
 /**
  * {@code wait} and {@code notify} in {@link NamedMonitors}. Every waiter sleeps in the real
- * monitor. One that has the shared lock may be waiting for shared data, so other nodes wake it too.
+ * monitor. One that has the shared locks may be waiting for shared data, so other nodes wake it
+ * too, by any of the monitor's names.
  */
 @SuppressWarnings("WaitNotInLoop") // The loop is the caller's.
 final class NamedWaits {
-  private static final long FIRST_TRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long LONGEST_TRY_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** A thread that is inside a real monitor, and has yet to get the shared lock. */
-  private record Woken(Object monitor, Handle lock, CountDownLatch isBack) {}
-
-  private static final Queue<Woken> WOKEN = new ConcurrentLinkedQueue<>();
+  private interface Sleep {
+    void run() throws InterruptedException;
+  }
 
   private NamedWaits() {}
 
-  static void await(MonitorVisit visit, long limitNanos) throws InterruptedException {
-    Handle lock = visit.lock;
-    if (lock == null) {
-      visit.state = State.OUTSIDE;
-      try {
-        sleep(visit.monitor, limitNanos);
-      } finally {
-        NamedMonitors.cameIn(visit);
-      }
-      return;
+  static void await(Visit visit, long limitNanos) throws InterruptedException {
+    if (Shared.handleOf(visit.monitor) != null) { // It was stored with this thread inside.
+      Waiters.requireAbleToWait();
+      visit.strand.usesSharedData();
+      HeldMonitors.current().leave(HeldMonitors.current().requireInherited(visit.monitor));
+    } else if (!visit
+        .isOnOwnStrand()) { // Nothing that it can see will change, so it waits as a local one.
+      VisitLocks.giveUp(visit);
     }
     visit.strand.beforeNextUse(null); // The list of waiters is not the program's data.
     try {
-      HeapLock.monitorOf(lock)
-          .await(
-              Waiters.MONITOR,
-              (waiters, generation) -> sleep(visit.monitor, waiters, generation, limitNanos),
-              (node, strand, handle, mode) -> retake(visit.monitor, handle));
+      if (visit.hasLocks()) {
+        awaitWithLocks(visit, limitNanos);
+      } else {
+        awaitLocally(visit, limitNanos);
+      }
     } finally {
       watchAgain();
+      HeldMonitors.current().inheritIfShared(visit.monitor);
+    }
+    TaskHooks.entered(visit.monitor);
+  }
+
+  private static void awaitLocally(Visit visit, long limitNanos) throws InterruptedException {
+    visit.state = State.OUTSIDE;
+    visit.hasLockedOrReadClock = false; // A second look judges what follows the wait.
+    try {
+      sleep(visit, limitNanos);
+    } finally {
+      visit.state = State.LOCAL;
     }
   }
 
-  private static void watchAgain() {
-    NamedMonitors.watch(requireNonNull(HeldMonitors.current().visit));
+  private static void awaitWithLocks(Visit visit, long limitNanos) throws InterruptedException {
+    Door door = visit.door();
+    Sleep sleep =
+        () -> {
+          try {
+            sleep(visit, limitNanos);
+          } finally {
+            visit.isAsking = true; // It takes its locks back from inside.
+          }
+        };
+    door.waiters++;
+    try {
+      awaitAny(visit.locks, visit.monitor, sleep);
+    } finally {
+      door.waiters--;
+      door.left(visit);
+      visit.isAsking = false;
+    }
   }
 
-  /** Another thread watches the heap on this one's behalf. */
-  private static void sleep(Object monitor, Waiters waiters, Handle generation, long limitNanos)
+  /** Waits for a thread that has no real monitor, until any of its locks is signalled. */
+  static void awaitAny(List<Handle> locks, long limitNanos) throws InterruptedException {
+    Object bell = new Object();
+    synchronized (bell) {
+      awaitAny(locks, bell, () -> sleep(bell, limitNanos));
+    }
+  }
+
+  /**
+   * Leaves the locks, the last one first, sleeps, and takes them back in order. For each, another
+   * thread watches the heap and rings the bell.
+   */
+  private static void awaitAny(List<Handle> locks, Object bell, Sleep sleep)
       throws InterruptedException {
-    Thread watcher =
-        Background.start(() -> EarlyWaits.watch(monitor, waiters, generation, Waiters.FOREVER));
+    if (locks.isEmpty()) {
+      sleep.run();
+      return;
+    }
+    HeapLock.Sleep watching =
+        (waiters, generation) -> {
+          Thread watcher =
+              Background.start(() -> EarlyWaits.watch(bell, waiters, generation, Waiters.FOREVER));
+          try {
+            awaitAny(locks.subList(0, locks.size() - 1), bell, sleep);
+          } finally {
+            watcher.interrupt();
+          }
+        };
+    HeapLock.monitorOf(locks.get(locks.size() - 1))
+        .await(Waiters.MONITOR, watching, HeapLock.PATIENTLY);
+  }
+
+  private static void watchAgain() {
+    NamedMonitors.watch(requireNonNull(Visit.innermost(HeldMonitors.current())));
+  }
+
+  private static void sleep(Visit visit, long limitNanos) throws InterruptedException {
+    HeldMonitors held = HeldMonitors.current();
+    visit.leftMonitor();
+    // A sharer sets the handle and then reads this note. So it wakes us, or we see the handle.
+    held.awaiting(visit.monitor);
     try {
-      sleep(monitor, limitNanos);
+      if (visit.hasLocks() || MonitorLocks.of(visit.monitor) == null) {
+        sleep(visit.monitor, limitNanos);
+      }
     } finally {
-      watcher.interrupt();
+      held.awaiting(null);
+      Door door = visit.doorIfAny();
+      if (door != null) {
+        door.cameLate(visit);
+      }
     }
   }
 
   private static void sleep(Object monitor, long limitNanos) throws InterruptedException {
     long nanos = limitNanos == Waiters.FOREVER ? 0 : limitNanos;
-    EarlyWaits.awaitUnshared(
-        monitor, nanos / Monitors.NANOS_PER_MILLI, (int) (nanos % Monitors.NANOS_PER_MILLI));
+    monitor.wait(nanos / Monitors.NANOS_PER_MILLI, (int) (nanos % Monitors.NANOS_PER_MILLI));
   }
 
   /** Wakes the waiters of this node, and those of the others if the monitor has a name. */
   static void signal(Object monitor, boolean all) {
-    MonitorVisit visit = HeldMonitors.current().visitTo(monitor);
-    if (visit != null && visit.lock == null && FarWaiters.mustBeWoken(visit)) {
+    Visit visit = Visit.to(monitor);
+    boolean mayWakeOthers = visit != null && visit.strand.mayTakeAnyLock();
+    if (visit != null && mayWakeOthers && !visit.hasLocks() && FarWaiters.mustBeWoken(visit)) {
       visit.strand.usesSharedData();
     }
-    Handle lock = visit == null ? null : visit.lock;
-    if (visit != null && lock != null) {
+    if (visit != null && mayWakeOthers && visit.hasLocks()) {
       visit.strand.beforeNextUse(null);
       try {
-        HeapLock.monitorOf(lock).signal();
+        visit.locks.forEach(lock -> HeapLock.monitorOf(lock).signal());
       } finally {
         watchAgain();
       }
     }
-    if (all || lock != null || hasWoken(monitor)) {
+    Door door = visit == null ? Door.find(monitor) : visit.doorIfAny();
+    if (all || (visit != null && visit.hasLocks()) || (door != null && door.hasThreadAside())) {
       monitor.notifyAll();
     } else {
       monitor.notify();
     }
-  }
-
-  /** A pause in {@link #retake} would swallow a notification that is meant for one waiter. */
-  private static boolean hasWoken(Object monitor) {
-    return !WOKEN.isEmpty() && WOKEN.stream().anyMatch(woken -> woken.monitor == monitor);
-  }
-
-  static boolean isRetaken(Handle lock) {
-    return !WOKEN.isEmpty() && WOKEN.stream().anyMatch(woken -> woken.lock.equals(lock));
-  }
-
-  static void letWokenPass(Handle lock) {
-    if (WOKEN.isEmpty()) {
-      return;
-    }
-    for (Woken woken : WOKEN.stream().filter(each -> each.lock.equals(lock)).toList()) {
-      TimedCalls.despiteInterrupts(() -> woken.isBack.await(Waiters.FOREVER, TimeUnit.NANOSECONDS));
-    }
-  }
-
-  /**
-   * Takes the shared lock from inside the real monitor. Another thread of this node may have that
-   * lock and wait for the monitor, so this one steps aside between its tries. Newcomers wait for
-   * it, or it might never get in.
-   */
-  static boolean retake(Object monitor, Handle lock) {
-    Woken woken = new Woken(monitor, lock, new CountDownLatch(1));
-    WOKEN.add(woken);
-    try {
-      return Boolean.TRUE.equals(TimedCalls.despiteInterrupts(() -> keepTrying(monitor, lock)));
-    } finally {
-      WOKEN.removeIf(each -> each.isBack == woken.isBack);
-      woken.isBack.countDown();
-    }
-  }
-
-  private static boolean keepTrying(Object monitor, Handle lock) throws InterruptedException {
-    Node node = Shared.node();
-    long tryNanos = FIRST_TRY_NANOS;
-    while (!node.acquire(node.strand(), lock, Mode.WRITE, tryNanos)) {
-      EarlyWaits.awaitUnshared(monitor, 1, 0);
-      tryNanos = Math.min(tryNanos + tryNanos / 2, LONGEST_TRY_NANOS);
-    }
-    return true;
   }
 }

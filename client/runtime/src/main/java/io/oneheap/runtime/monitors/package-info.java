@@ -39,17 +39,31 @@
  *       guards its node's state, such as a rate limiter or a local cache, waits for no other node
  *       and for no outage.
  *   <li><b>These count as such a use:</b> any read or write of a shared object but a final field's
- *       read, a shared lock, and a JDBC statement. In the named packages, so do a call that opens
- *       or looks at a file, a parallel stream, and handing over a task whose future you keep. A
- *       call to another server, or the work of a thread that you start, does not: use {@code
- *       heap.lock(name)} for those.
+ *       read, a root, a shared lock or permit, and making or running a JDBC statement. In the named
+ *       packages, so do a call that is given a {@code File} or a {@code Path} or opens a file, and
+ *       handing work to another thread. A call to another server does not, nor does a file that a
+ *       library finds by itself: use {@code heap.lock(name)} for those.
+ *   <li><b>It takes it sooner if the block may go on to such a use:</b> before it takes another
+ *       lock, reads a clock or calls a library, as a logger is. OneHeap reads the block's code for
+ *       that, and looks for the classes and services' fields in which its node has met shared
+ *       objects.
+ *   <li><b>The code may not show a use,</b> as in a callback that the block is given. Then the node
+ *       learns from the block's first. That one time, an earlier reading of the clock may be older
+ *       than the last holder's. And if the wait is inside a lock that holds up another thread, it
+ *       throws {@code UnshareableException} after {@code oneheap.timeout}.
  *   <li><b>All nodes then take turns,</b> at some thousands of calls a second, and wait in an
  *       outage. Locking the data, as in {@code synchronized (show)}, is faster. If the block only
  *       reads a setting, read that before it.
  *   <li><b>{@code notify} wakes</b> its own node's waiters, and those of other nodes that have used
  *       shared data in their block.
- *   <li><b>In a snapshot or a <code>&#64;Delegated</code> method</b> the monitor keeps out only its
- *       own node.
+ *   <li><b>In a snapshot or a <code>&#64;Delegated</code> method</b> the monitor keeps out other
+ *       nodes too, but {@code notify} wakes only its own node. A snapshot still reads its one
+ *       moment.
+ *   <li><b>A lock has a name for each service that has it,</b> and for the first names of renamed
+ *       classes and fields. A thread takes them all, so nodes with one name in common exclude each
+ *       other.
+ *   <li><b>A service that is stored</b> in the heap keeps its names, on each node that has named a
+ *       service of its class. Its blocks then take the lock as they begin, and are not shipped.
  * </ul>
  *
  * <p>A request takes its web session's lock first. So a job that uses a session inside a bean's

@@ -111,7 +111,7 @@ public final class ConstantFields {
       initializing.run();
       return;
     }
-    Strand readers = node.swapStrand(node.newStrand());
+    Strand readers = node.swapStrand(node.newOwnStrand());
     try {
       initializing.run();
     } finally {

@@ -57,8 +57,8 @@ public final class HeldMonitors {
   /** A lock that nobody else knows, which lets this thread write while a proxy holds its own. */
   private @Nullable Handle pass;
 
-  /** The innermost of the monitors that have names. Only the owner uses it. */
-  public @Nullable MonitorVisit visit;
+  /** The stay in the innermost monitor that has a name. Only the owner uses it. */
+  public @Nullable Object visit;
 
   private static HeldMonitors enrol() {
     HeldMonitors monitors = new HeldMonitors();
@@ -93,6 +93,7 @@ public final class HeldMonitors {
     }
   }
 
+  /** Follows {@code monitorenter}, and precedes {@link #inheritIfShared}. */
   public void entered(Object monitor) {
     stack[depth] = monitor; // First, since exited() follows even if memory runs out below.
     DEPTH.lazySet(this, depth + 1);
@@ -104,7 +105,6 @@ public final class HeldMonitors {
       }
     }
     Maker.fenceFor(monitor);
-    inheritIfShared(monitor);
     if (depth == stack.length) {
       stack = Arrays.copyOf(stack, 2 * depth);
     }
@@ -152,14 +152,6 @@ public final class HeldMonitors {
         throw Shared.node().breakDown(e); // Nothing else would release the shared lock.
       }
     }
-  }
-
-  public @Nullable MonitorVisit visitTo(Object monitor) {
-    MonitorVisit each = visit;
-    while (each != null && each.monitor != monitor) {
-      each = each.outer;
-    }
-    return each;
   }
 
   /** Counts the monitors, with those of classes as one. */

@@ -19,6 +19,8 @@ public final class MonitorLocks {
   /** How much of a lock's name operators see. */
   private static final int SHOWN_CHARS = 200;
 
+  private static final String MONITOR_OF = "the monitor of ";
+
   private MonitorLocks() {}
 
   /** Takes what {@link StandIns#monitorOf} gives. Returns null if that is this node's own. */
@@ -41,11 +43,29 @@ public final class MonitorLocks {
    * reason. Names often come from users, so the hash is one in which collisions cannot be worked
    * out.
    */
-  public static Handle named(String programsName) {
-    String name = Namespace.qualify(programsName);
-    Handle lock = Shared.node().handle(Ids.named(hash(name)));
-    lock.attach(name.substring(0, Math.min(name.length(), SHOWN_CHARS)));
+  public static Handle named(String name) {
+    return named(name, name);
+  }
+
+  /** Does the same for a name with a user's data in it. Logs and messages get the second text. */
+  public static Handle named(String name, String shownAs) {
+    Handle lock = Shared.node().handle(Ids.named(hash(Namespace.qualify(name))));
+    String shown = Namespace.qualify(shownAs);
+    lock.attach(shown.substring(0, Math.min(shown.length(), SHOWN_CHARS)));
     return lock;
+  }
+
+  /** Returns the locks of an unshared monitor's {@link MonitorNames}. */
+  public static List<Handle> ofNames(Object monitor, List<String> names) {
+    if (MonitorNames.isValue(monitor) && !(monitor instanceof Enum)) {
+      String kind = "a " + monitor.getClass().getSimpleName();
+      return List.of(named(MONITOR_OF + names.get(0), MONITOR_OF + kind));
+    }
+    return names.stream().map(MonitorLocks::ofService).toList();
+  }
+
+  static Handle ofService(String name) {
+    return named(MONITOR_OF + name);
   }
 
   private static long hash(String name) {

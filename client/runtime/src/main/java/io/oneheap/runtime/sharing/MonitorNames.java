@@ -2,7 +2,10 @@ package io.oneheap.runtime.sharing;
 
 import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Names the unshared objects that one JVM would have once, and of which each node has its own. The
@@ -18,7 +21,21 @@ public final class MonitorNames {
   /** Added to {@link #VALUES} where a value may be one of several copies. See {@link #isCopy}. */
   public static final int COPIES = 4;
 
-  private record Name(int sort, String text) {}
+  /**
+   * The names that an object has been given, of these sorts, in their natural order.
+   *
+   * @param isOwn whether it is a service or is kept local, and so takes no name from a field
+   */
+  private record Name(int sorts, List<String> texts, boolean isOwn) {
+    Name with(int sort, String text) {
+      List<String> all =
+          Stream.concat(texts.stream(), Stream.of(text)).distinct().sorted().toList();
+      return new Name(sorts | sort, all, isOwn);
+    }
+  }
+
+  private static final Name NONE = new Name(0, List.of(), false);
+  private static final Name OWN = new Name(0, List.of(), true);
 
   private static final WeakIdentityMap<Name> GIVEN = new WeakIdentityMap<>(gone -> {});
 
@@ -57,17 +74,24 @@ public final class MonitorNames {
       type.isNoValue = true;
     }
     Name name = type.hasGivenNames && mayHaveName(monitor) ? GIVEN.get(monitor) : null;
-    return name != null && (sorts & name.sort) != 0;
+    return name != null && (sorts & name.sorts) != 0;
   }
 
-  /** Takes a monitor that {@link #has} one. */
-  public static String of(Object monitor) {
+  /** Takes a monitor that {@link #has} any, and returns them in their natural order. */
+  public static List<String> of(Object monitor) {
     if (monitor instanceof Enum<?> constant) {
-      return constant.getDeclaringClass().getName() + "." + constant.name();
+      return List.of(constant.getDeclaringClass().getName() + "." + constant.name());
     }
     return isValue(monitor)
-        ? "the " + monitor.getClass().getSimpleName() + " " + monitor
-        : Objects.requireNonNull(GIVEN.get(monitor)).text;
+        ? List.of("the " + monitor.getClass().getSimpleName() + " " + monitor)
+        : givenTo(monitor).texts;
+  }
+
+  /** Returns no names for any other object. */
+  static List<String> ofServiceOrPart(Object object) {
+    boolean isNamed = CLASSES.get(object.getClass()).hasGivenNames && mayHaveName(object);
+    Name name = isNamed ? givenTo(object) : NONE;
+    return (name.sorts & SERVICES) != 0 ? name.texts : List.of();
   }
 
   /**
@@ -89,18 +113,45 @@ public final class MonitorNames {
     return System.identityHashCode(object) & (HASHES.length - 1);
   }
 
-  private static boolean isValue(Object object) {
+  /** Takes a monitor that {@link #has} a name. */
+  public static boolean isNamedByContent(Object monitor) {
+    return !CLASSES.get(monitor.getClass()).isNoValue;
+  }
+
+  static boolean isValue(Object object) {
     return object instanceof Enum || Shared.isSlotValue(object) || HeapBoxes.isTime(object);
   }
 
-  /** Replaces any name that the object has. */
-  static void give(Object object, int sort, String name) {
-    GIVEN.put(object, new Name(sort, name));
+  static void giveToConstant(Object constant, String name) {
+    change(constant, old -> old.with(VALUES, name));
+  }
+
+  /** Every node has a service under its own names, so it drops those that fields have given it. */
+  static void giveToService(Object service, String name) {
+    change(
+        service, old -> (old.isOwn || old.sorts != SERVICES ? own(old) : OWN).with(SERVICES, name));
+  }
+
+  private static Name own(Name name) {
+    return new Name(name.sorts, name.texts, true);
+  }
+
+  /** Nodes may lack some of the services that have a part, so it keeps the names of all. */
+  static void giveToPart(Object part, String name) {
+    change(part, old -> old.isOwn ? old : old.with(SERVICES, name));
+  }
+
+  static void withhold(Object object) {
+    change(object, old -> OWN);
+  }
+
+  private static synchronized void change(Object object, UnaryOperator<Name> change) {
+    GIVEN.put(object, change.apply(givenTo(object)));
     HASHES[placeOf(object)] = true;
     CLASSES.get(object.getClass()).hasGivenNames = true;
   }
 
-  static boolean hasGivenName(Object object) {
-    return GIVEN.get(object) != null;
+  private static Name givenTo(Object object) {
+    return Objects.requireNonNullElse(GIVEN.get(object), NONE);
   }
 }

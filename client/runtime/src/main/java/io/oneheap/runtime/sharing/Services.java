@@ -2,41 +2,71 @@ package io.oneheap.runtime.sharing;
 
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.jvm.Renames;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Gives {@link MonitorNames} to a service, and to the locks in its fields. Not for programs. */
 public final class Services {
+  private static final Set<Class<?>> CLASSES =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
   private Services() {}
 
-  /** Does nothing for an object from outside the named packages, or a shared one. */
+  /** Does nothing for a shared object, or a library's that can be no lock of the program's. */
   public static void add(String name, Object service) {
     if (!isProgramsOwn(service.getClass()) || Shared.handleOf(service) != null) {
+      addPart(name, service);
       return;
     }
-    MonitorNames.give(service, MonitorNames.SERVICES, name);
+    CLASSES.add(service.getClass());
+    StoredServices.expect(service.getClass());
+    MonitorNames.giveToService(service, name);
+    Renames renames = Installation.get().renames();
     for (Class<?> type = service.getClass(); isProgramsOwn(type); type = type.getSuperclass()) {
       for (Field field : type.getDeclaredFields()) {
         if (!Modifier.isStatic(field.getModifiers())
             && !field.isSynthetic()
             && !field.getType().isPrimitive()) {
-          addPart(name + "." + field.getName(), JdkInternals.get(service, field));
+          addField(name, field, JdkInternals.get(service, field), renames);
         }
       }
     }
   }
 
-  /** A part that several services have keeps its first name, and so does another service. */
+  /** Keeps an object's monitor on its node, even if a service has it in a field. */
+  public static void keepLocal(Object object) {
+    MonitorNames.withhold(object);
+  }
+
+  static List<Class<?>> classes() {
+    return List.copyOf(CLASSES);
+  }
+
+  private static void addField(
+      String service, Field field, @Nullable Object part, Renames renames) {
+    if (Shared.handleOf(part) != null) {
+      SharedCode.meet(field);
+    }
+    addPart(service + "." + field.getName(), part);
+    String first = renames.ofMember(field.getDeclaringClass(), field.getName());
+    if (first != null) {
+      addPart(service + "." + first, part);
+    }
+  }
+
   private static void addPart(String name, @Nullable Object part) {
     if (part == null || !mayBeLock(part) || Shared.handleOf(part) != null) {
       return;
     }
-    if (!MonitorNames.hasGivenName(part)) {
-      MonitorNames.give(part, MonitorNames.SERVICES, name);
-    }
+    MonitorNames.giveToPart(part, name);
     if (part instanceof Object[] stripes) {
       for (int i = 0; i < stripes.length; i++) {
         if (stripes[i] != null && stripes[i].getClass() == Object.class) {

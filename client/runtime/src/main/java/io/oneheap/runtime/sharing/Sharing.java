@@ -53,6 +53,7 @@ public final class Sharing {
         member.handle(node.create(node.newId(partition), Kinds.typeOf(member.kind)));
         member.handle().identityHash = System.identityHashCode(member.instance);
       }
+      StoredServices.sharing(graph.members());
       @Nullable Object[] encoded = carried.encodeRoots();
       if (graph.members().isEmpty()) {
         return encoded;

@@ -342,7 +342,7 @@ public final class StaticConstants implements ValueKind, Catalog {
 
   /** Until the node has stored or read a constant, only its own statics can lead to that. */
   private static void nameMonitor(Object constant, List<String> name) {
-    MonitorNames.give(constant, MonitorNames.VALUES, String.join(".", name));
+    MonitorNames.giveToConstant(constant, String.join(".", name));
   }
 
   private static @Nullable Field fieldOf(List<String> name) {

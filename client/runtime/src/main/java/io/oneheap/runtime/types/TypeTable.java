@@ -191,7 +191,7 @@ public final class TypeTable {
   }
 
   private <T> @Nullable T locked(Mode mode, Function<Strand, @Nullable T> work) {
-    Strand strand = node.newStrand();
+    Strand strand = node.newOwnStrand();
     node.acquire(strand, bucket, mode);
     try {
       return work.apply(strand);

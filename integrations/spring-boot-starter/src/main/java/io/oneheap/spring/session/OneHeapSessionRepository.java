@@ -130,7 +130,7 @@ public final class OneHeapSessionRepository
   private void takeTurnIfLoggingIn(String principal) {
     Visit visit = countingLogin();
     if (visit != null) {
-      visit.holdAlso(store.locks().named("web sessions/logins of " + principal));
+      visit.holdAlso(store.locks().ofLogins(principal));
     }
   }
 

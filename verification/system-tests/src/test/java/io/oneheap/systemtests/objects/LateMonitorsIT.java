@@ -8,18 +8,21 @@ import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import java.io.File;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
-import java.sql.SQLException;
+import java.sql.PreparedStatement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -27,12 +30,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A service's or a value's monitor keeps out other nodes from its first use of shared data. */
 class LateMonitorsIT extends TwoNodes {
@@ -58,6 +61,7 @@ class LateMonitorsIT extends TwoNodes {
     final Map<String, Integer> seats = new ConcurrentHashMap<>();
     final AtomicInteger tickets = new AtomicInteger();
     final LongAdder visits = new LongAdder();
+    final ReentrantLock gate = new ReentrantLock();
     volatile boolean isOpen;
     int sold;
 
@@ -112,7 +116,6 @@ class LateMonitorsIT extends TwoNodes {
 
   @ParameterizedTest
   @ValueSource(strings = {"service", "interned", "box"})
-  @SuppressWarnings("FutureReturnValueIgnored")
   void localWorkInAHelperWaitsForNoOtherNode(String kind) {
     whileAliceIsInside(
         kind,
@@ -122,9 +125,8 @@ class LateMonitorsIT extends TwoNodes {
           Show own = new Show();
           synchronized (lock) {
             own.guests.add(shared.title); // A final field cannot change.
-            own.setSold(1);
+            own.sold = 1;
             own.guests.add(new File("a name").getName());
-            ForkJoinPool.commonPool().submit(() -> {});
             lock.notifyAll();
           }
         });
@@ -161,24 +163,24 @@ class LateMonitorsIT extends TwoNodes {
         "file",
         "future",
         "stream",
-        "statement"
+        "statement",
+        "kept statement",
+        "thread",
+        "executor",
+        "scanner",
+        "file reference",
+        "root",
+        "permits",
+        "is locked"
       })
   void theVeryFirstUseWaitsForTheOtherNode(String use) {
-    assertThat(getsPastAlice(use, TIME_TO_GET_IN)).isFalse();
+    assertThat(getsPastAlice(use)).isFalse();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "singleton-monitor-two-nodes: the thread itself uses nothing shared",
-      withExceptions = AssertionError.class)
-  void soDoesOneByAThreadThatItStarts() {
-    assertThat(getsPastAlice("thread", LIMIT)).isFalse();
-  }
-
-  private boolean getsPastAlice(String use, Duration stay) {
+  private boolean getsPastAlice(String use) {
     File left = new File(directory, "left");
     Pending<Void> holding =
-        alice.start(heap -> stayUntilBobComes(heap, named(use), use, left, stay));
+        alice.start(heap -> stayUntilBobComes(heap, named(use), use, left, TIME_TO_GET_IN));
     boolean isPast =
         bob.call(
             heap -> {
@@ -210,8 +212,7 @@ class LateMonitorsIT extends TwoNodes {
     assertThat(Await.within(LIMIT, () -> step.compareAndSet(1, 2))).isTrue();
   }
 
-  private static Object make(String use, Show show, File file)
-      throws InterruptedException, SQLException {
+  private static Object make(String use, Show show, File file) throws Exception {
     return switch (use) {
       case "field" -> show.sold;
       case "volatile" -> show.isOpen;
@@ -227,7 +228,23 @@ class LateMonitorsIT extends TwoNodes {
       case "file" -> file.length();
       case "future" -> CompletableFuture.supplyAsync(() -> show.sold).join();
       case "stream" -> Stream.of(1, 2).parallel().mapToInt(each -> each).sum();
-      case "statement" -> String.valueOf(connection().createStatement());
+      case "statement" -> String.valueOf(stubOf(Connection.class).createStatement());
+      case "kept statement" -> String.valueOf(stubOf(PreparedStatement.class).executeQuery());
+      case "executor" -> {
+        Executor pool = ForkJoinPool.commonPool();
+        FutureTask<Integer> task = new FutureTask<>(show.tickets::get);
+        pool.execute(task);
+        yield task.get();
+      }
+      case "scanner" -> {
+        try (Scanner lines = new Scanner(new File("/dev/null"), StandardCharsets.UTF_8)) {
+          yield lines.hasNext();
+        }
+      }
+      case "file reference" -> Stream.of(file).anyMatch(File::exists);
+      case "root" -> Heap.connect().root("first", Show::new);
+      case "permits" -> Heap.connect().permits("first", 1).availablePermits();
+      case "is locked" -> show.gate.isLocked();
       case "thread" -> {
         Thread thread = new Thread(show.tickets::get);
         thread.start();
@@ -241,10 +258,10 @@ class LateMonitorsIT extends TwoNodes {
     };
   }
 
-  private static Connection connection() {
-    Class<?>[] types = {Connection.class};
-    return (Connection)
-        Proxy.newProxyInstance(Show.class.getClassLoader(), types, (self, method, values) -> null);
+  private static <T> T stubOf(Class<T> type) {
+    Class<?>[] types = {type};
+    return type.cast(
+        Proxy.newProxyInstance(Show.class.getClassLoader(), types, (self, method, values) -> null));
   }
 
   /** Its copies may be several instances, which only the shared lock keeps apart. */

@@ -36,7 +36,7 @@ record MapHeader(Node node, Handle map) {
 
   /** Reads a slot with no lock, so it may be stale. */
   @Nullable Object peek(int slot) {
-    return node.read(node.newStrand(), map).get(slot);
+    return node.read(node.newOwnStrand(), map).get(slot);
   }
 
   /** Holds the map's guard, for {@link #get} and {@link #set}. */

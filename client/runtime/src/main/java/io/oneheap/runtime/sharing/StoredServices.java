@@ -1,0 +1,104 @@
+package io.oneheap.runtime.sharing;
+
+import io.oneheap.node.object.Handle;
+import io.oneheap.runtime.sharing.Graph.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link MonitorNames} of services and their locks that have been stored in the heap. Each
+ * node's instance is then another shared object, so its own lock alone would keep out no other.
+ *
+ * <p>The node that stores a service first saves a note under the service's id, with the names of
+ * all that it stores along with that. A node reads the note as it meets a shared instance of one of
+ * its own services' classes. Thread-safe. Not for programs.
+ */
+public final class StoredServices {
+  /** Keeps the notes in the heap. */
+  public interface Notes {
+    void save(long id, String note);
+
+    @Nullable String find(long id);
+  }
+
+  /** A note is a list of ids and names, by turns, with this between them. */
+  private static final String GAP = "\0";
+
+  /** The names' locks by an object's id, in the order in which every node takes them. */
+  private static final Map<Long, List<Handle>> LOCKS = new ConcurrentHashMap<>();
+
+  private static final ClassValue<AtomicBoolean> IS_OF_SERVICE =
+      new ClassValue<>() {
+        @Override
+        protected AtomicBoolean computeValue(Class<?> type) {
+          return new AtomicBoolean();
+        }
+      };
+
+  private static volatile boolean areAny;
+  private static volatile @Nullable Notes notes;
+
+  private StoredServices() {}
+
+  public static void connect(Notes inHeap) {
+    notes = inHeap;
+  }
+
+  /** Returns the locks that a shared object's monitor takes ahead of its own. Mostly none. */
+  public static List<Handle> locksOf(Handle object) {
+    return areAny ? LOCKS.getOrDefault(object.id(), List.of()) : List.of();
+  }
+
+  static void expect(Class<?> ofService) {
+    IS_OF_SERVICE.get(ofService).set(true);
+  }
+
+  /** Precedes sharing a graph, whose members have their ids. */
+  static void sharing(List<Member> members) {
+    List<String> note = new ArrayList<>(0);
+    for (Member member : members) {
+      SharedCode.meet(member.instance.getClass());
+      for (String name : MonitorNames.ofServiceOrPart(member.instance)) {
+        note.addAll(List.of(String.valueOf(member.handle().id()), name));
+      }
+    }
+    Notes inHeap = notes;
+    if (note.isEmpty() || inHeap == null) {
+      return;
+    }
+    for (Member member : members) {
+      if (IS_OF_SERVICE.get(member.instance.getClass()).get()
+          && !MonitorNames.ofServiceOrPart(member.instance).isEmpty()) {
+        inHeap.save(member.handle().id(), String.join(GAP, note));
+      }
+    }
+    learn(note);
+  }
+
+  /** Precedes giving a shared object an instance on this node. */
+  static void meet(Class<?> type, Handle object) {
+    SharedCode.meet(type);
+    Notes inHeap = notes;
+    if (inHeap != null && IS_OF_SERVICE.get(type).get() && !LOCKS.containsKey(object.id())) {
+      String note = inHeap.find(object.id());
+      if (note != null) {
+        learn(List.of(note.split(GAP, -1)));
+      }
+    }
+  }
+
+  private static void learn(List<String> note) {
+    Map<Long, List<Handle>> found = new ConcurrentHashMap<>();
+    for (int at = 0; at + 1 < note.size(); at += 2) {
+      found
+          .computeIfAbsent(Long.valueOf(note.get(at)), any -> new ArrayList<>())
+          .add(MonitorLocks.ofService(note.get(at + 1)));
+    }
+    LOCKS.putAll(found);
+    areAny = true;
+  }
+}
