@@ -20,7 +20,7 @@ It then compiled about 28 methods a second for 17 s, against 4 before. The place
 
 **Two actives on one machine** are the other suspect at 200 nodes, and [that is mended](active-changes-with-no-fault.md#two-actives-on-one-machine). Naming copies took a twelfth of a new active's time in `CrowdFailover`, and reviewing the list of holders a twenty-fifth.
 
-**At 200 nodes** most of it was [the naming of copies](naming-copies-slumps-stripe.md) and [drains](slow-sections-drain-the-back.md), which are mended. The case below has two nodes and small caches, so those gain it little. After them it passed at its very limit, with five slow seconds.
+**At 200 nodes** most of it was [the naming of copies](naming-copies-slumps-stripe.md) and [drains](slow-sections-drain-the-back.md), which are mended. The case below has two nodes and small caches, so those gain it little. After them three runs had 5, 4 and 2 slow seconds, where 5 pass. That is too near to call it fixed.
 
 **Not done.** What is left is to make a new active faster, or to drop calls, which the promises forbid.
 
