@@ -8,6 +8,8 @@
 
 Sending the time that is left with each offer was not built. It would still call off every body of over 1 s, and a move needs calls taken back anyway.
 
+The same three nodes then made 42 sales, and 41 with no shipping.
+
 **Cost.** Two messages for each late call, and two more if it has begun. It needs level 4. A body of over 3 s is still sent back by the stripe, as any shipped section is.
 
 **Test.** `CollapseTest.bodiesThatTakeLongerThanTheirTimeLimit`.
