@@ -27,13 +27,17 @@ final class Placement {
     this.newcomers = new Newcomers(members);
   }
 
-  /** Counts an offer, and returns whether it should go to the lock's holder. */
-  boolean isHot(MemberNode caller, long lock, @Nullable CallLine line, long nowNanos) {
+  /**
+   * Counts an offer, and returns whether it should go to the lock's holder. One that {@code spans}
+   * stripes counts even on its own node's lock, where it would wait for a save of each before it.
+   */
+  boolean isHot(
+      MemberNode caller, long lock, boolean spans, @Nullable CallLine line, long nowNanos) {
     NodeStream holder = line == null ? null : line.home();
     holder = holder != null ? holder : locks.nextWriter(lock);
     holder = holder != null ? holder : locks.writer(lock);
     NodeStream own = requireNonNull(caller.stream());
-    if (holder != null && holder != own) {
+    if (holder != null && (holder != own || spans)) {
       heat.offered(lock, locks.isAwaited(lock), nowNanos);
     }
     if (holder == null || !(heat.isHot(lock) || (line != null && line.openCalls() > 0))) {
