@@ -230,7 +230,8 @@
  *     <td>A lock is hot from the second offer within 1 s that finds it on another node, until 2 s
  *         pass with none. Of the locks with under 100 offers a second, only those among the
  *         stripe's 16 busiest are hot, and those that a node is already waiting for. An offer on a
- *         cold lock is the request for it
+ *         cold lock is the request for it. A thread with a lock of another stripe counts on the
+ *         lock's own node too, and offers there once eight threads queue
  * <tr><td>Reads
  *     <td>The call names the objects that its caller's section has read, each with a stamp. If the
  *         body writes over a later change under another lock, its run is refused. The holder then
@@ -282,9 +283,9 @@
  * for a minute. The stripe does this to one node in 10 s at most, and to no more than a quarter of
  * the nodes.
  *
- * <p>A holder that is sent over 200 calls a second gives up one of its hot locks every 2 s, as long
- * as some caller would still be a quarter less busy with it. Neither rule moves a lock to a node in
- * its first 30 s, from one that joined over 10 s earlier.
+ * <p>A holder that is sent over 200 calls a second gives up one of its hot locks, but not its
+ * busiest, every 2 s, as long as some caller would still be a quarter less busy with it. Neither
+ * rule moves a lock to a node in its first 30 s, from one that joined over 10 s earlier.
  *
  * <h2>Finding a section that stays in place</h2>
  *

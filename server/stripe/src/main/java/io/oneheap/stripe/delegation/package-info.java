@@ -151,6 +151,10 @@
  *         from faults
  * <tr><td>{@code CollapseTest}
  *     <td>No crowd, move, long outage, inner lock or time limit collapses a hot lock
+ * <tr><td>{@code FindingHolderTest}, {@code WarmHolderTest}, {@code OwnCrowdTest}
+ *     <td>Missing copies, a new active and a crowd on the holder's own node slow no hot lock
+ * <tr><td>{@code CallRoomTest}
+ *     <td>Waiting calls take bounded memory, and keep their order
  * <tr><td>{@code ./oneheap chaos}
  *     <td>Delegated deposits, mixed with plain ones, keep every promise
  * </table>
