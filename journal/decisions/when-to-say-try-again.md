@@ -36,6 +36,19 @@ That is a guess about the lock, but never about safety. It comes into play only 
 | Refuse only if the session's holder is waiting | The holder may be on another node |
 | **All sessions are one lock. With no room, wait for 250 ms, and not at all once that has failed for this session** | |
 
+## What was measured
+
+150 visitors book one train, whose lock each keeps for 100 ms, and click again after 2 s. A bystander books another train on the same path, about 105 times in all.
+These are single runs on four cores of a busy machine. Before, the bystander got no answer in 15 s.
+
+| The site | The bystander's bookings served | The worst wait |
+|---|---|---|
+| With no filter | 101 | 269 ms |
+| With a filter that calls a library, as first landed in fae07ecfc | 51 | 28 ms |
+| The same, once a burst on one address no longer counts for its path | 105 | 37 ms |
+
+The wrong guess was that an address stops at half the bound. In the first second nobody is refused, so it can pass three quarters, which closed the path.
+
 ## What is left
 
 - Requests that cannot be repeated, and whose paths all differ, still take every thread. They need a time limit.

@@ -1,5 +1,7 @@
 package io.oneheap.spring.session;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.oneheap.RequestHooks;
 import io.oneheap.RequestHooks.Request;
 import jakarta.servlet.http.HttpServletRequest;
@@ -41,16 +43,24 @@ final class WaitingRoom {
   Runnable overflow(HttpServletRequest request) {
     String path = String.valueOf(request.getRequestURI());
     String address = addressOf(request);
-    count(path, 1);
-    count(address, 1);
+    // A burst on one address is kept out by that address, and must not close its whole path.
+    int onPath = 2L * (count(address, 1) - 1) < bound ? 1 : 0;
+    count(path, onPath);
     return () -> {
-      count(path, -1);
+      count(path, -onPath);
       count(address, -1);
     };
   }
 
-  private void count(String key, int change) {
-    overflow.merge(key, change, (was, more) -> was + more == 0 ? null : was + more);
+  private int count(String key, int change) {
+    Integer now =
+        overflow.compute(
+            key,
+            (same, was) -> {
+              int sum = requireNonNullElse(was, 0) + change;
+              return sum == 0 ? null : sum;
+            });
+    return requireNonNullElse(now, 0);
   }
 
   /**

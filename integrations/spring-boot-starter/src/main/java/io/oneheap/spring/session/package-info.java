@@ -43,7 +43,8 @@
  *
  * <p>A request that cannot be repeated waits beyond the bound, and so does any while a stripe does
  * not answer. While the room is full, a new request gets the 503 as it arrives if half the bound
- * are waiting beyond it with the same method, path and query, or three quarters with the same path.
+ * are waiting beyond it with the same method, path and query, or three quarters with that path and
+ * several queries.
  *
  * <p>So where a request calls a library before it takes a popular lock, give that lock a time
  * limit, and catch the exception. The request then goes on. If it catches the exception of a wait
