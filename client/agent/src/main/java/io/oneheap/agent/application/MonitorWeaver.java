@@ -111,11 +111,7 @@ public final class MonitorWeaver {
     MonitorWeaver weaver = new MonitorWeaver(method);
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
       if (instruction.getOpcode() == MONITORENTER) {
-        weaver.weaveEnter(
-            instruction,
-            isWatched ? "entered" : "enteredUnwatched",
-            statements.sortsAt(method, instruction),
-            statements.nameAt(method, instruction));
+        weaver.weaveEnter(instruction, isWatched ? "entered" : "enteredUnwatched", statements);
       } else if (instruction.getOpcode() == MONITOREXIT && instruction.getPrevious() != null) {
         // One that an empty block has lost is in no list.
         weaver.weaveExit(instruction);
@@ -150,7 +146,9 @@ public final class MonitorWeaver {
     call.itf = false;
   }
 
-  private void weaveEnter(AbstractInsnNode enter, String hook, int sorts, String statement) {
+  private void weaveEnter(AbstractInsnNode enter, String hook, NamedStatements statements) {
+    int sorts = statements.sortsAt(method, enter);
+    String statement = statements.nameAt(method, enter);
     if (enter.getNext().getOpcode() == MONITOREXIT) { // How ecj compiles an empty block.
       code.set(
           enter.getNext(),
@@ -173,6 +171,14 @@ public final class MonitorWeaver {
     LabelNode start = new LabelNode();
     LabelNode end = new LabelNode();
     code.insert(enter, between(start, hook, monitor.index(), end));
+    for (int input : sorts == 0 ? List.<Integer>of() : statements.inputsAt(method, enter)) {
+      code.insertBefore(
+          end,
+          Code.listOf(
+              new VarInsnNode(ALOAD, monitor.index()),
+              new VarInsnNode(ALOAD, input),
+              Code.hook(Monitors.class, "given", VOID_TYPE, OBJECT, OBJECT)));
+    }
     method.tryCatchBlocks.add(0, new TryCatchBlockNode(start, end, handler, null));
   }
 

@@ -5,21 +5,30 @@ import static io.oneheap.runtime.sharing.MonitorNames.SERVICES;
 import static io.oneheap.runtime.sharing.MonitorNames.VALUES;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.DOUBLE;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.LDC;
+import static org.objectweb.asm.Opcodes.LONG;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
 
 import io.oneheap.runtime.jvm.BlockCode;
+import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.sharing.MonitorNames;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.Frame;
@@ -64,6 +73,8 @@ final class NamedStatements {
   /** Likewise. */
   private final Map<Object, String> names = new HashMap<>();
 
+  private final Map<Object, List<Integer>> inputs = new HashMap<>();
+
   private NamedStatements() {}
 
   /** Comes before any pass has changed the class. */
@@ -76,6 +87,7 @@ final class NamedStatements {
   private void collect(String owner, MethodNode method) {
     if ((method.access & (ACC_SYNCHRONIZED | ACC_STATIC)) == ACC_SYNCHRONIZED) {
       sorts.put(method, ALL);
+      inputs.put(method, inputsOf(method).stream().filter(each -> each > 0).toList());
       names.put(method, BlockCode.nameOf(owner, method, BlockCode.WHOLE_METHOD));
     }
     int place = 0;
@@ -84,6 +96,7 @@ final class NamedStatements {
       if (enter.getOpcode() == MONITORENTER) {
         frames = frames != null ? frames : analyze(owner, method);
         Frame<SourceValue> frame = frames[method.instructions.indexOf(enter)];
+        inputs.put(enter, inputsOf(method));
         names.put(enter, BlockCode.nameOf(owner, method, place++));
         sorts.put(enter, frame == null ? 0 : sortsOf(frame.getStack(frame.getStackSize() - 1)));
       }
@@ -126,5 +139,57 @@ final class NamedStatements {
   /** Takes the same, and returns the name by which the runtime finds the statement's code. */
   String nameAt(MethodNode method, AbstractInsnNode enter) {
     return names.getOrDefault(enter, names.getOrDefault(method, ""));
+  }
+
+  /**
+   * Takes the same. Returns the variables that may bring it a shared collection which its code does
+   * not show: {@code this}, and the parameters of such types.
+   */
+  List<Integer> inputsAt(MethodNode method, AbstractInsnNode enter) {
+    return inputs.getOrDefault(enter, inputs.getOrDefault(method, List.of())).stream()
+        .filter(variable -> isInFrameBefore(enter, variable))
+        .toList();
+  }
+
+  private static List<Integer> inputsOf(MethodNode method) {
+    List<Integer> found = new ArrayList<>();
+    int variable = (method.access & ACC_STATIC) == 0 ? 1 : 0;
+    if (variable == 1 && !method.name.equals("<init>")) {
+      found.add(0);
+    }
+    for (Type parameter : Type.getArgumentTypes(method.desc)) {
+      if (BlockCode.isContainer(parameter.getDescriptor())) {
+        found.add(variable);
+      }
+      variable += parameter.getSize();
+    }
+    found.removeIf(each -> OwnCode.stepsOf(method).anyMatch(step -> overwrites(step, each)));
+    return found;
+  }
+
+  /** A long or a double also fills the next variable. */
+  private static boolean overwrites(AbstractInsnNode step, int variable) {
+    return step instanceof VarInsnNode store
+        && store.getOpcode() > ALOAD
+        && (store.var == variable || store.var == variable - 1);
+  }
+
+  /** A compiler may leave a variable out of its frames once that is no longer read. */
+  private static boolean isInFrameBefore(AbstractInsnNode enter, int variable) {
+    AbstractInsnNode step = enter;
+    while (step != null && !(step instanceof FrameNode)) {
+      step = step.getPrevious();
+    }
+    if (!(step instanceof FrameNode frame)) {
+      return true;
+    }
+    int at = 0;
+    for (Object type : Objects.requireNonNullElse(frame.local, List.of())) {
+      if (at == variable) {
+        return type instanceof String;
+      }
+      at += type.equals(LONG) || type.equals(DOUBLE) ? 2 : 1;
+    }
+    return false;
   }
 }

@@ -88,6 +88,11 @@ public final class BlockCode {
     return code;
   }
 
+  /** Takes a type's descriptor. */
+  public static boolean isContainer(String descriptor) {
+    return CONTAINER.matcher(descriptor).matches();
+  }
+
   /** Tells whether it then calls the heap, a database or the file system, or hands a task over. */
   public boolean reachesOut() {
     return reachesOut;
@@ -156,7 +161,7 @@ public final class BlockCode {
 
   private void note(ClassNode declarer, FieldNode field, String owner, boolean isAfter) {
     boolean isStatic = (field.access & ACC_STATIC) != 0;
-    boolean isContainer = CONTAINER.matcher(field.desc).matches();
+    boolean isContainer = isContainer(field.desc);
     if (isContainer) {
       (isStatic ? staticFields : containerFields).add(declarer.name + "." + field.name);
     }

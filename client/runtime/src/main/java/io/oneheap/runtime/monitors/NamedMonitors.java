@@ -6,7 +6,9 @@ import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.MonitorNames;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.SharedCode;
+import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.JoinedHeap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +80,16 @@ public final class NamedMonitors {
     watch(visit);
   }
 
+  static void given(Object monitor, @Nullable Object input) {
+    Visit visit = isUsed ? Visit.innermost(HeldMonitors.current()) : null;
+    if (visit != null && visit.monitor == monitor) {
+      visit.isGivenSharedData |= Shared.handleOf(input) != null;
+      if (input instanceof Shareable && !(input instanceof Iterable || input instanceof Map)) {
+        visit.owner = input;
+      }
+    }
+  }
+
   /** Has the next use of shared data reported, if a visit from this one outwards needs that. */
   static void watch(Visit visit) {
     visit.strand.beforeNextUse(visit.state == State.SHARED ? null : BEFORE_USE);
@@ -114,7 +126,8 @@ public final class NamedMonitors {
         visit.hasLockedOrReadClock = true; // First, since reading the code may come back here.
         Habit habit = Habit.find(visit);
         if ((habit != null && habit.usesAfterLockOrClock)
-            || SharedCode.followsLockOrClockIn(visit.statement)) {
+            || visit.isGivenSharedData
+            || SharedCode.followsLockOrClockIn(visit.statement, visit.owner)) {
           visit.hasLockedOrReadClock = false; // That step has yet to come.
           share(visit, innermost);
           return;

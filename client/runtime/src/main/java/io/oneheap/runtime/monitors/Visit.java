@@ -41,6 +41,12 @@ final class Visit {
   /** How many unshared monitors the thread has, counting this one. */
   int monitors;
 
+  /** The statement's {@code this}, or else the monitor. */
+  Object owner;
+
+  /** Whether that, or a collection that its method is given, is shared. */
+  boolean isGivenSharedData;
+
   boolean hasLockedOrReadClock;
 
   /** Set while it waits for the shared locks from inside the real monitor. */
@@ -54,6 +60,7 @@ final class Visit {
     this.strand = strand;
     this.outer = outer;
     holder = strand;
+    owner = monitor;
   }
 
   static @Nullable Visit innermost(HeldMonitors held) {

@@ -45,7 +45,7 @@
  *       library finds by itself: use {@code heap.lock(name)} for those.
  *   <li><b>It takes it sooner if the block may go on to such a use:</b> before it takes another
  *       lock, reads a clock or calls a library, as a logger is. OneHeap reads the block's code for
- *       that, and looks for the classes and services' fields in which its node has met shared
+ *       that, and looks for the classes, fields and parameters in which its node has met shared
  *       objects.
  *   <li><b>The code may not show a use,</b> as in a callback that the block is given. Then the node
  *       learns from the block's first. That one time, an earlier reading of the clock may be older

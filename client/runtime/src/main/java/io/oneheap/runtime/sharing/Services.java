@@ -26,6 +26,7 @@ public final class Services {
       addPart(name, service);
       return;
     }
+    SharedCode.meetFieldsOf(service);
     CLASSES.add(service.getClass());
     StoredServices.expect(service.getClass());
     MonitorNames.giveToService(service, name);
@@ -52,9 +53,6 @@ public final class Services {
 
   private static void addField(
       String service, Field field, @Nullable Object part, Renames renames) {
-    if (Shared.handleOf(part) != null) {
-      SharedCode.meet(field);
-    }
     addPart(service + "." + field.getName(), part);
     String first = renames.ofMember(field.getDeclaringClass(), field.getName());
     if (first != null) {

@@ -4,8 +4,10 @@ import io.oneheap.UnshareableException;
 import io.oneheap.runtime.jvm.BlockCode;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.jvm.Packages;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,7 +23,7 @@ public final class SharedCode {
   /** By internal name: the program's classes that have shared instances, and their supertypes. */
   private static final Set<String> CLASSES = ConcurrentHashMap.newKeySet();
 
-  /** The fields of services that had a shared object as they were named. */
+  /** The fields of unshared objects in which the node has met a shared one. */
   private static final Set<String> FIELDS = ConcurrentHashMap.newKeySet();
 
   /** Counts the additions to those. */
@@ -54,22 +56,23 @@ public final class SharedCode {
 
   private SharedCode() {}
 
-  /** Takes a statement as {@link BlockCode} names it. */
-  public static boolean followsLockOrClockIn(String statement) {
+  /** Takes a statement as {@link BlockCode} names it, and its {@code this}. */
+  public static boolean followsLockOrClockIn(String statement, Object owner) {
     Verdict verdict = VERDICTS.get(statement);
     if (verdict == null || (!verdict.mayUse && verdict.news != NEWS.get())) {
-      verdict = (verdict == null ? read(statement) : verdict).now();
+      verdict = (verdict == null ? read(statement, owner) : verdict).now();
       VERDICTS.put(statement, verdict);
     }
     return verdict.mayUse;
   }
 
-  private static Verdict read(String statement) {
+  private static Verdict read(String statement, Object owner) {
     try {
+      meetFieldsOf(owner);
       BlockCode code = BlockCode.of(statement, Services.classes());
       return new Verdict(
           code.reachesOut(), 0, code.classes, code.containerFields, code.staticFields);
-    } catch (UnshareableException | UncheckedIOException hasNoClassFile) {
+    } catch (UnshareableException | UncheckedIOException | LinkageError cannotTell) {
       return new Verdict(false, 0, Set.of(), Set.of(), Set.of());
     }
   }
@@ -102,10 +105,18 @@ public final class SharedCode {
     }
   }
 
-  /** Notes a service's field that has a shared object. */
-  static void meet(Field field) {
-    if (FIELDS.add(field.getDeclaringClass().getName().replace('.', '/') + "." + field.getName())) {
-      NEWS.incrementAndGet();
+  /** Notes those of an unshared object's fields that have a shared one now. */
+  static void meetFieldsOf(Object owner) {
+    Packages packages = Installation.get().packages();
+    for (Class<?> type = owner.getClass(); packages.contain(type); type = type.getSuperclass()) {
+      for (Field field : type.getDeclaredFields()) {
+        if (!Modifier.isStatic(field.getModifiers())
+            && !field.getType().isPrimitive()
+            && Shared.handleOf(JdkInternals.get(owner, field)) != null
+            && FIELDS.add(type.getName().replace('.', '/') + "." + field.getName())) {
+          NEWS.incrementAndGet();
+        }
+      }
     }
   }
 }

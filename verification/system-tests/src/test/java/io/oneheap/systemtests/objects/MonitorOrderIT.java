@@ -124,6 +124,33 @@ class MonitorOrderIT extends TwoNodes {
     };
   }
 
+  /** It is no service, and only its instance or its caller knows that the map is shared. */
+  record Clerk(Map<String, Long> stamps) {
+    long stamp(String account) {
+      synchronized (account.intern()) {
+        return Math.max(System.nanoTime(), stamps.getOrDefault(account, 0L));
+      }
+    }
+
+    static long stampIn(Map<String, Long> given, String account) {
+      synchronized (account.intern()) {
+        return Math.max(System.nanoTime(), given.getOrDefault(account, 0L));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"own field", "parameter"})
+  void soItIsUnderAString(String way) {
+    Turns.Visitor stamping =
+        heap -> {
+          Map<String, Long> stamps = heap.root("stamps", ConcurrentHashMap::new);
+          Clerk clerk = new Clerk(stamps);
+          return () -> way.equals("parameter") ? Clerk.stampIn(stamps, way) : clerk.stamp(way);
+        };
+    assertThat(Turns.waits(alice, heap -> way.intern(), bob, stamping)).isTrue();
+  }
+
   @Test
   void aSnapshotWaitsForTheOtherNode() {
     Turns.Visitor inSnapshot =
