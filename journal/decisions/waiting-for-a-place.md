@@ -41,3 +41,13 @@ On real processes, three nodes that were each offered 8,153 requests a second ha
 ## What is left
 
 The overloaded lock served about 700 calls a second after the move, and 800 to 900 before, with no hand-off. The cause was not found.
+
+**A burst of 120,000 virtual threads on each of three nodes** did not recover, in three runs on four cores that other work kept busy. With a gate of 3,000 in front of the lock it did, in 23 s.
+Almost nothing was served for 7 to 10 s, and by then the waiting threads had filled most of a Java heap of 2 GB, at about 6 KB each. The stall's cause was not found. It may be that a thread which has the lock waits for a carrier behind all the new ones.
+
+| Tried | Result |
+|---|---|
+| Not waking the threads in line when a stripe serves again | No recovery. Not kept |
+| The slow log looks at the waiting threads less often as they grow in number. That walk had a third to a half of the network thread's samples | No recovery. Kept, and its gain was not measured |
+
+With the active frozen for 2 s in place of a burst, and before that second change, one run on those cores did not recover within 30 s, and in another the control did not either. After it, two of two recovered.

@@ -20,6 +20,9 @@ public final class SlowWaits {
   /** A wait that is still going on. Only one for a lock has a lock. */
   public record Wait(Thread thread, Stall.Cause cause, @Nullable Handle lock, long nanos) {}
 
+  /** Two looks are this far apart for each waiting thread, or a crowd would fill every tick. */
+  private static final long NANOS_PER_WAIT = 10_000;
+
   private final Stalls stalls;
   private final Memberships memberships;
   private final Occupants occupants;
@@ -54,12 +57,14 @@ public final class SlowWaits {
       return;
     }
     long longestNanos = 0;
+    long restNanos = 0;
     for (Strand strand : stalls.strands()) {
+      restNanos += NANOS_PER_WAIT;
       if (isUnreported(strand.stall)) {
         longestNanos = Math.max(longestNanos, nowNanos - strand.stall.sinceNanos());
       }
     }
-    nextLookNanos = nowNanos + limitNanos - longestNanos;
+    nextLookNanos = nowNanos + Math.max(restNanos, limitNanos - longestNanos);
     if (longestNanos >= limitNanos) {
       reporter.wake();
     }
