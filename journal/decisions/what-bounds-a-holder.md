@@ -31,7 +31,7 @@ Calls a second in the simulator, second by second. Each row has the changes abov
 | The same | Round trips of 65 ms on eight stripes, and bodies of 0.75 ms for a node's first 8,000 | 15 to 709, on five holders in 24 s | 526 to 1,296 from the second second, on one holder in 14 s |
 | A holder tells a new active what it served (15ce83379) | A failover or a move | Another node got the lock, in all three tests | The same node kept it |
 | Only one caller takes the lock from a holder that lacks a class (d4e29a94f) | 1,400 offered | 145 to 695 for all of the next 10 s, on 34 holders | 1,310, and no call over 0.54 s |
-| [A node's own crowd ships](../bugs/own-crowd-queues-across-stripes.md) | Two nodes of 600 threads, all at once | 480 threads queued, and 777 to 3,321 | 18 queued, and 4,089 to 10,949 |
+| [A node's own crowd ships](../bugs/own-crowd-queues-across-stripes.md) (05b8f9d24) | Two nodes of 600 threads, all at once | 480 threads queued, and 777 to 3,321 | 18 queued, and 4,089 to 10,949 |
 | A node's busiest lock stays (5d8471028) | Not timed | | |
 
 On real processes, with all of them, and 10,000 offered:
@@ -42,6 +42,8 @@ On real processes, with all of them, and 10,000 offered:
 | A new holder's first six seconds | 353, 1,996, 2,977, 2,636, 3,073, 3,187 | 1,049, 3,824, 4,755, 5,129, 6,551, 7,680 |
 | From then on | 3,300 to 4,500 | 8,500 to 9,900 |
 | The slowest call at the start; later | 11 s; 16 s | 4.0 s; 2.1 s |
+
+On one stripe and four cores, with three nodes, `hot` served 38,800 and 40,400 a second against 29,300 and 33,900, and `booking` 19,500 and 19,400 against 18,200 and 19,500. The later build had other changes of the same day too.
 
 ## Decisions
 
