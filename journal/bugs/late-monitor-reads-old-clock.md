@@ -5,4 +5,4 @@
 - **Cause:** the shared lock came only at the first use of shared data.
 - **Fix:** a statement that may use shared data afterwards takes the lock before it reads a clock. See [the rule](../decisions/rule-named-monitors.md).
 - **Cost:** such a block takes the lock even on a call that then uses nothing shared. If the code does not show the use, the node learns from the first, and that one reading may still be early.
-- **Test:** `MonitorOrderIT`.
+- **Test:** `MonitorOrderIT`. Its `alsoBeforeACallbacksFirstUse` is expected to fail.

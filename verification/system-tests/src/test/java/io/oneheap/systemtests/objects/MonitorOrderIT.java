@@ -12,7 +12,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import java.util.logging.Level;
@@ -20,6 +23,7 @@ import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A block that may use shared data after a lock or a clock takes its monitor's lock before that.
@@ -122,6 +126,46 @@ class MonitorOrderIT extends TwoNodes {
       case "lock" -> () -> bank.underLock(ledger);
       default -> () -> bank.byCallback(use);
     };
+  }
+
+  /** Alice stays until Bob has read the clock, so the outcome rests on no timing. */
+  @Test
+  @ExpectedToFail(
+      value = "late-monitor-reads-old-clock: the code does not show the block's first use",
+      withExceptions = AssertionError.class)
+  void alsoBeforeACallbacksFirstUse() {
+    Pending<Long> leaving =
+        alice.submit(
+            heap -> {
+              AtomicInteger step = heap.root("unseen", AtomicInteger::new);
+              synchronized (named("unseen", new Bank())) {
+                step.set(1);
+                Await.within(LIMIT, () -> step.get() == 2);
+                return System.nanoTime();
+              }
+            });
+    long readAt =
+        bob.call(
+            heap -> {
+              AtomicInteger step = heap.root("unseen", AtomicInteger::new);
+              assertThat(Await.within(LIMIT, () -> step.get() == 1)).isTrue();
+              CountDownLatch hasRead = new CountDownLatch(1);
+              FutureTask<Integer> telling =
+                  MonitorsIT.inThread(
+                      () -> {
+                        hasRead.await();
+                        return step.incrementAndGet();
+                      });
+              Runnable use =
+                  () -> {
+                    hasRead.countDown();
+                    assertThat(step.get()).isPositive();
+                  };
+              long now = named("unseen", new Bank()).byCallback(use);
+              telling.get();
+              return now;
+            });
+    assertThat(readAt - leaving.get()).isPositive();
   }
 
   /** It is no service, and only its instance or its caller knows that the map is shared. */
