@@ -132,6 +132,7 @@ public final class SharingStress {
     @Actor
     public void locker(ZZ_Result result) {
       held.entered(monitor);
+      held.inheritIfShared(monitor);
       result.r1 = monitor.seenShared;
     }
 
