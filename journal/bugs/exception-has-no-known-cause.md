@@ -9,3 +9,4 @@
 
 - **Cost:** a removal can take 0.25 s longer, or a lease if a caller is paused.
 - **Tests:** later changes made both seeds play other stories, so both are scripted. `GrowthScenariosTest.aNewStripeThatOwnsNothingCostsNoMoment` has the second. Without the fix, its node asks whether the moment is too old, which is the step before the exception. `RemovalScenariosTest` has the first: a call that waits for its thread's save leaves after the node has agreed to the move. Without the fix, its caller gets the same exception. Another scenario there stages an unconfirmed answer.
+- **Since [callers wait for a place](../decisions/waiting-for-a-place.md),** such a call no longer leaves during the move. So the first scenario now demands that, and still that its caller gets its answer.

@@ -1,6 +1,7 @@
 package io.oneheap.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.oneheap.node.engine.cache.Watches;
 import io.oneheap.node.object.Handle;
@@ -107,7 +108,7 @@ class RemovalScenariosTest extends Story {
 
   /** A call that first saves its thread's writes can leave after the node has agreed to a move. */
   @Test
-  void aStripeIsNotRemovedBeforeACallerHasItsAnswer() {
+  void aCallThatAwaitsItsSaveAsAStripeIsRemovedGetsItsAnswer() {
     List<Long> results = new ArrayList<>();
     var waits = new LongSummaryStatistics();
     List.of(a, b).forEach(node -> new CounterThread(sim, node, results, waits).serve(null));
@@ -122,18 +123,18 @@ class RemovalScenariosTest extends Story {
     sim.await("the write", caller.steps::isEmpty);
     sim.cues.atNext("holdCalls", a, 1, () -> callWithALateSave(caller));
     List<Faults.Fault> deaf = new ArrayList<>();
-    sim.cues.atNext("decline", a, 1, () -> deaf.add(sim.faults.stall(a, 1, false, true)));
+    sim.cues.atNext("checkedIn", a, 1, () -> deaf.add(sim.faults.stall(a, 1, false, true)));
+    sim.cues.atNext("call", a, 1, () -> fail("The call has left after its node agreed to move"));
 
     new Resizer(sim, sim.faults).remove();
     sim.poll(
-        "a call that outlasts the move",
+        "the move",
         () -> {
           Mover.drainLast(sim);
           return !deaf.isEmpty();
         });
     sim.world.runFor(World.SECOND);
 
-    assertThat(caller.steps.isEmpty()).as("the caller has its answer").isFalse();
     deaf.get(0).heal();
     caller.steps.add(() -> a.core.release(caller.strand, own));
     sim.await("the call", caller.steps::isEmpty);
@@ -144,12 +145,6 @@ class RemovalScenariosTest extends Story {
   private void callWithALateSave(CounterThread caller) {
     Faults.Fault late = sim.faults.stall(a, 1, true, false);
     sim.world.after(5 * World.MILLISECOND, late::heal);
-    // Or the holder might hand the call back before the move is saved.
-    sim.cues.atNext(
-        "serve",
-        b,
-        1,
-        () -> sim.world.after(50 * World.MILLISECOND, sim.faults.stall(b, 1, true, false)::heal));
     caller.callAtOnce();
   }
 
