@@ -2,42 +2,108 @@ package io.oneheap.node.section;
 
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
+import io.oneheap.protocol.Mode;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an atomic body has read under locks that it gave back at once. The first read of each place
- * counts, since the body may still be using that value. Only the strand's own thread uses this.
+ * counts, since the body may still be using that value. But a body may look first, and then take a
+ * lock and read again. While it is inside that lock, its first read there counts instead. Only the
+ * strand's own thread uses this.
  */
 public final class BodyReads {
   /** A collection with one lock, as the body first read it, and as it then locked it to write. */
   public record Whole(Slots read, @Nullable Slots locked) {}
 
-  private @Nullable Long2LongMap digests;
+  /** The read that counts for a place. */
+  private static final class Read {
+    long digest;
+
+    /** How many write locks the strand had at its latest read. A body only adds to those. */
+    int writeLocks;
+
+    /** Set if this has replaced a read of another value. It then counts only inside this lock. */
+    @Nullable Handle under;
+
+    Read(long digest, int writeLocks) {
+      this.digest = digest;
+      this.writeLocks = writeLocks;
+    }
+  }
+
+  private final Strand strand;
+  private @Nullable Long2ObjectMap<Read> reads;
   private @Nullable Map<Handle, Whole> wholes;
 
+  BodyReads(Strand strand) {
+    this.strand = strand;
+  }
+
   public void saw(long id, int slot, long digest) {
-    digests = digests != null ? digests : new Long2LongOpenHashMap(4);
-    digests.putIfAbsent(placeOf(id, slot), digest);
+    reads = reads != null ? reads : new Long2ObjectOpenHashMap<>(4);
+    reads.putIfAbsent(placeOf(id, slot), new Read(digest, strand.holds.writeCount()));
   }
 
   public boolean hasRead(long id, int slot) {
-    return digests != null && digests.containsKey(placeOf(id, slot));
+    return readOf(id, slot) != null;
+  }
+
+  /** Follows a later read that gives the program the value. {@code ownLock} is the place's. */
+  public void sawAgain(long id, int slot, LongSupplier digest, long ownLock) {
+    Read read = readOf(id, slot);
+    // A shipped body's locks are its run's. It goes back to its caller if it is refused.
+    if (read == null || read.writeLocks >= strand.holds.writeCount() || strand.shipped != null) {
+      return;
+    }
+    long present = digest.getAsLong();
+    if (!hasChanged(id, slot, present)) {
+      read.writeLocks = strand.holds.writeCount();
+      return;
+    }
+    Handle lock = outermostLockAfter(read.writeLocks, ownLock);
+    if (lock != null) {
+      read.digest = present;
+      read.under = lock;
+      read.writeLocks = strand.holds.writeCount();
+    }
+  }
+
+  private @Nullable Handle outermostLockAfter(int writeLocks, long except) {
+    return strand.holds.all().stream()
+        .filter(hold -> hold.mode == Mode.WRITE)
+        .skip(writeLocks)
+        .map(hold -> hold.lock.handle)
+        .filter(lock -> lock.id() != except && isInside(lock))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The body keeps a lock that the program has left. */
+  private boolean isInside(Handle lock) {
+    Hold hold = strand.holds.on(lock);
+    return hold != null && (hold.depth > 1 || !strand.holds.kept.contains(lock));
   }
 
   /** Tells whether a place that the body has read holds something else now. */
   public boolean hasChanged(long id, int slot, long digest) {
-    return digests != null && digests.getOrDefault(placeOf(id, slot), digest) != digest;
+    Read read = readOf(id, slot);
+    return read != null && (read.digest != digest || (read.under != null && !isInside(read.under)));
   }
 
   public void forget(long id, int slot) {
-    if (digests != null) {
-      digests.remove(placeOf(id, slot));
+    if (reads != null) {
+      reads.remove(placeOf(id, slot));
     }
+  }
+
+  private @Nullable Read readOf(long id, int slot) {
+    return reads == null ? null : reads.get(placeOf(id, slot));
   }
 
   public void sawWhole(Handle collection, Slots version) {

@@ -54,7 +54,7 @@ public final class StrandWork {
   /** Runs an atomic body, and notes its reads unless an outer one does. */
   public <T extends @Nullable Object> T notingReads(Supplier<T> body) {
     BodyReads outer = strand.section.bodyReads;
-    return this.<T>with(outer != null ? outer : new BodyReads(), body);
+    return this.<T>with(outer != null ? outer : new BodyReads(strand), body);
   }
 
   /** Runs a part of a body whose reads are not to be noted. */

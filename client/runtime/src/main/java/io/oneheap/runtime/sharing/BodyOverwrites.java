@@ -29,6 +29,14 @@ public final class BodyOverwrites {
     }
   }
 
+  /** Precedes {@link #sawBucket} where the program is given the key's value. */
+  public static void gotValue(Strand strand, long bucket, Slots version) {
+    BodyReads reads = strand.work().bodyReads();
+    if (reads != null) {
+      reads.sawAgain(bucket, WHOLE_BUCKET, () -> digestOfBucket(version), bucket);
+    }
+  }
+
   /** Precedes a {@code put}, under the bucket's lock. */
   public static void beforePut(Strand strand, Handle bucket, Slots present, String map) {
     if (hasRead(strand, bucket)
@@ -61,9 +69,12 @@ public final class BodyOverwrites {
   public static Slots sawSlot(Handle object, Slots version, int slot) {
     Strand strand = Shared.node().strand();
     BodyReads reads = strand.work().bodyReads();
-    if (reads != null
-        && !reads.hasRead(object.id(), slot)
-        && !strand.work().hasDraftOf(object, slot)) {
+    if (reads == null || strand.work().hasDraftOf(object, slot)) {
+      return version;
+    } else if (reads.hasRead(object.id(), slot)) {
+      long guard = Shared.node().guardOf(object).id();
+      reads.sawAgain(object.id(), slot, () -> SeenValues.digest(version, slot), guard);
+    } else {
       reads.saw(object.id(), slot, SeenValues.digest(version, slot));
     }
     return version;

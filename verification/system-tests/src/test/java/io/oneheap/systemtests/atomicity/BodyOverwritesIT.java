@@ -19,6 +19,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -50,6 +54,8 @@ class BodyOverwritesIT {
     final AtomicReference<String> text = new AtomicReference<>("0");
     volatile int field;
     volatile int neighbour;
+    final Lock lock = new ReentrantLock();
+    final ReadWriteLock readWrite = new ReentrantReadWriteLock();
   }
 
   interface Read extends Serializable {
@@ -70,6 +76,30 @@ class BodyOverwritesIT {
     AFTER_A_SECOND_READ(
         it -> it.hashed.get("pat"),
         (it, value) -> it.hashed.put("pat", it.hashed.containsKey("pat") ? value : 0)),
+    AFTER_A_SECOND_READ_UNDER_NO_FURTHER_LOCK(
+        it -> it.number.get(), (it, value) -> it.number.set(Math.min(value, it.number.get() + 10))),
+    AFTER_A_SECOND_READ_UNDER_A_LOCK_THAT_IS_LEFT(
+        it -> it.hashed.get("pat"),
+        (it, value) -> {
+          int limit;
+          synchronized (it.west) {
+            limit = it.hashed.get("pat") + 10;
+          }
+          it.hashed.put("pat", Math.min(value, limit));
+        }),
+    AFTER_A_LOOK_AT_THE_KEY_UNDER_A_LOCK(
+        it -> it.hashed.get("pat"),
+        (it, value) -> {
+          synchronized (it.west) {
+            it.hashed.put("pat", it.hashed.containsKey("pat") ? value : 0);
+          }
+        }),
+    AFTER_A_FAILED_COMPARISON(
+        it -> it.number.get(),
+        (it, value) -> {
+          it.number.compareAndSet(-1, 0);
+          it.number.set(value);
+        }),
     SKIP_LIST(it -> it.sorted.get("pat"), (it, value) -> it.sorted.put("pat", value)),
     SKIP_LIST_AFTER_ANOTHER_KEY(
         it -> it.sorted.get("pat"),
@@ -153,6 +183,42 @@ class BodyOverwritesIT {
     String name = UUID.randomUUID().toString();
     race(name, other, kind, any -> 4, kind.write);
     assertThat(stateOf(name, kind)).containsExactly(1, 5);
+  }
+
+  enum Inner {
+    MONITOR,
+    LOCK,
+    WRITE_LOCK,
+    BODY;
+
+    void run(Points points, Runnable work) {
+      if (this == BODY) {
+        Heap.connect().atomically(List.of(points.west), work);
+      } else if (this == MONITOR) {
+        synchronized (points.west) {
+          work.run();
+        }
+      } else {
+        Lock lock = this == LOCK ? points.lock : points.readWrite.writeLock();
+        lock.lock();
+        try {
+          work.run();
+        } finally {
+          lock.unlock();
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PUT", "NEW_KEY", "NUMBER", "REFERENCE", "VOLATILE"})
+  void aBodyMayLookFirstAndReadAgainUnderALock(Plain kind) {
+    for (Inner inner : Inner.values()) {
+      String name = UUID.randomUUID().toString();
+      Write again = (it, any) -> inner.run(it, () -> kind.write.to(it, kind.read.from(it) + 1));
+      race(name, other, kind, kind.read, again);
+      assertThat(stateOf(name, kind)).as("%s", inner).containsExactly(1, 11);
+    }
   }
 
   @ParameterizedTest
