@@ -54,7 +54,8 @@
  *   <li>before output, or a call into a library, but for a line to {@code System.out} or {@code
  *       System.err}, and a logger or a meter;
  *   <li>once it has spent 1 s asleep, or in a loop that waits or watches a clock. A sleep that
- *       would pass that time saves first. A pause, or a wait for the heap, does not count;
+ *       would pass that time saves first. A pause, a wait for the heap, or computing between two
+ *       additions does not count;
  *   <li>once they are 262,144 calls, or have 1,024 keys or about 8 MiB of new values.
  * </ul>
  *
