@@ -21,13 +21,6 @@ final class Caller extends Parker {
 
   final long threadId;
 
-  final boolean isVirtual = Carriers.isVirtual();
-
-  /** 0 awake, 1 asleep, 2 relaying. */
-  final java.util.concurrent.atomic.AtomicInteger relay = new java.util.concurrent.atomic.AtomicInteger();
-
-  @Nullable Strand locker;
-
   /** Whoever sets this hands the other fields over. */
   volatile int state;
 

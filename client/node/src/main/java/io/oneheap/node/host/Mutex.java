@@ -2,7 +2,6 @@ package io.oneheap.node.host;
 
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import io.oneheap.protocol.Lab;
 
 /**
  * The lock under which a node's core runs. It is held for a microsecond or two, and sleeping for it
@@ -28,31 +27,6 @@ final class Mutex {
 
   /** Set once that spin has been in vain. The holder may need a carrier, so no others spin. */
   private volatile boolean isHeldLong;
-
-  private static final class Gate {
-    volatile int sleepers;
-  }
-
-  private final Gate firstGate = new Gate();
-  private final Gate gate = new Gate();
-  private final java.util.function.BooleanSupplier isWaitedFor;
-
-  Mutex() {
-    this(() -> false);
-  }
-
-  Mutex(java.util.function.BooleanSupplier isWaitedFor) {
-    this.isWaitedFor = isWaitedFor;
-  }
-
-  void wakeNext() {
-    Gate next = isReserved ? firstGate : gate;
-    if (next.sleepers > 0) {
-      synchronized (next) {
-        next.notify();
-      }
-    }
-  }
 
   void lock() {
     if (!tryLock(false) && !(Carriers.unmountsInAnyWait() && spinOnCarrier())) {
@@ -113,28 +87,6 @@ final class Mutex {
     for (long tries = 0; !tryLock(first); tries++) {
       if (tries < SPINS) {
         Thread.onSpinWait();
-      } else if (tries == SPINS && Lab.is(Lab.HOLDER_SPINS) && (first || isWaitedFor.getAsBoolean())) {
-        long start = System.nanoTime();
-        while (held.get() && System.nanoTime() - start < (first ? 30_000 : 300_000)) {
-          Thread.onSpinWait();
-        }
-      } else if (Lab.is(Lab.MUTEX_SLEEPS)) {
-        Gate own = first ? firstGate : gate;
-        if (first) {
-          isReserved = true;
-        }
-        synchronized (own) {
-          own.sleepers++;
-          try {
-            if (held.get() || (!first && isReserved)) {
-              own.wait(4);
-            }
-          } catch (InterruptedException e) {
-            interrupted = true;
-          } finally {
-            own.sleepers--;
-          }
-        }
       } else if (tries < SPINS + YIELDS) {
         Carriers.giveWay();
       } else {

@@ -1,7 +1,6 @@
 package io.oneheap.node.host;
 
 import io.oneheap.node.object.Waiter;
-import io.oneheap.protocol.Lab;
 
 /**
  * Keeps one of a turn's next threads awake, since waking it would take longer than most sections.

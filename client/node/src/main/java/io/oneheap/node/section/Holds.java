@@ -221,15 +221,6 @@ public final class Holds {
     }
   }
 
-  public boolean isAnyWanted() {
-    for (int i = 0; i < count(); i++) {
-      if (get(i).lock.isWanted()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   public boolean isAnyBackdated() {
     return all().stream().anyMatch(hold -> hold.isBackdated);
   }
