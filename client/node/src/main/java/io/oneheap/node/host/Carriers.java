@@ -115,7 +115,7 @@ public final class Carriers {
   }
 
   /** {@code Thread.isVirtual} is newer than JDK 17. */
-  private static boolean isVirtual() {
+  static boolean isVirtual() {
     return Thread.currentThread().getClass().getName().equals("java.lang.VirtualThread");
   }
 }

@@ -1,5 +1,6 @@
 package io.oneheap.node.host;
 
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 
@@ -7,8 +8,12 @@ import java.util.concurrent.locks.LockSupport;
  * The lock under which a node's core runs. It is held for a microsecond or two, and sleeping for it
  * costs tens, so a thread spins first. A longer wait mostly means that the holder has no processor.
  *
- * <p>Waiting threads poll, and nobody wakes them. In a queue, a virtual thread with no carrier
- * would hold up those behind it, which may be the ones that have the carriers.
+ * <p>On a quiet node a waiting thread then yields and polls, which costs the holder nothing. On a
+ * busy one each yield would put it behind all that can run, for milliseconds and perhaps with a
+ * shared lock. So there it sleeps until it is woken.
+ *
+ * <p>Virtual threads always poll. In a queue, one with no carrier would hold up those behind it,
+ * which may be the ones that have the carriers.
  */
 final class Mutex {
   private static final int SPINS = 200;
@@ -20,13 +25,37 @@ final class Mutex {
   /** How long a virtual thread spins to keep its carrier. Getting one back can take far longer. */
   private static final long CARRIER_SPIN_NANOS = 2_000_000;
 
+  /** Where threads sleep. Its monitor guards changes to the count. */
+  private static final class Sleepers {
+    volatile int count;
+  }
+
   private final AtomicBoolean held = new AtomicBoolean();
+  private final Sleepers networkSleepers = new Sleepers();
+  private final Sleepers otherSleepers = new Sleepers();
+  private final long longestSleepMillis;
+  private volatile boolean isNodeBusy;
 
   /** Set once the network thread has waited long. It renews the lease, and so must not starve. */
   private volatile boolean isReserved;
 
   /** Set once that spin has been in vain. The holder may need a carrier, so no others spin. */
   private volatile boolean isHeldLong;
+
+  /** A sleeper looks again after this long, in case an error has cut its waker short. */
+  Mutex(long longestSleepMillis) {
+    this.longestSleepMillis = longestSleepMillis;
+  }
+
+  Mutex() {
+    this(TimeUnit.NANOSECONDS.toMillis(LONGEST_NAP_NANOS));
+  }
+
+  void setNodeBusy(boolean isBusy) {
+    if (isNodeBusy != isBusy) {
+      isNodeBusy = isBusy;
+    }
+  }
 
   void lock() {
     if (!tryLock(false) && !(Carriers.unmountsInAnyWait() && spinOnCarrier())) {
@@ -67,6 +96,16 @@ final class Mutex {
     held.set(false);
   }
 
+  /** Must follow each {@link #unlock}. The woken thread may displace this one. */
+  void wakeNext() {
+    Sleepers next = networkSleepers.count > 0 ? networkSleepers : otherSleepers;
+    if (next.count > 0) {
+      synchronized (next) {
+        next.notify(); // That one wakes the next as it lets go.
+      }
+    }
+  }
+
   private boolean spinOnCarrier() {
     long start = System.nanoTime();
     while (!isHeldLong) {
@@ -87,6 +126,9 @@ final class Mutex {
     for (long tries = 0; !tryLock(first); tries++) {
       if (tries < SPINS) {
         Thread.onSpinWait();
+      } else if (isNodeBusy && !Carriers.isVirtual()) {
+        interrupted |= Thread.interrupted();
+        sleep(first);
       } else if (tries < SPINS + YIELDS) {
         Carriers.giveWay();
       } else {
@@ -104,6 +146,26 @@ final class Mutex {
     }
     if (interrupted) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  @SuppressWarnings({"WaitNotInLoop", "NonAtomicVolatileUpdate"}) // The loop is the caller's.
+  private void sleep(boolean first) {
+    Sleepers own = first ? networkSleepers : otherSleepers;
+    if (first) {
+      isReserved = true;
+    }
+    synchronized (own) {
+      own.count++;
+      try {
+        if (held.get() || (!first && isReserved)) {
+          own.wait(longestSleepMillis);
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      } finally {
+        own.count--;
+      }
     }
   }
 
