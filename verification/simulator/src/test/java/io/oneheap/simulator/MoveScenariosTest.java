@@ -46,6 +46,25 @@ class MoveScenariosTest extends StripesStory {
   }
 
   @Test
+  void copiesOfWhatStaysAreKept_andStillHearOfChanges() {
+    SimulatedOperator.move(sim, stripe(1), Partitions.parse("1"), 0, Integer.MAX_VALUE);
+    sim.await("the first move", () -> sim.owners.of(two.lock()) == 0);
+    sim.world.runFor(5 * SECOND);
+    SimulatedThread reader = ran(a.thread().read(two.detail()).read(one.detail()));
+    move();
+    assertThat(sim.owners.of(two.detail().object)).isZero();
+
+    long fetches = sim.trace.count("fetch");
+    succeeds(reader.read(two.detail()));
+    assertThat(sim.trace.count("fetch")).isEqualTo(fetches);
+
+    succeeds(b.thread().increment(two.detail()).increment(one.detail()));
+    sim.world.runFor(SECOND);
+    sees(reader.read(two.detail()), two.detail(), 1);
+    sees(reader.read(one.detail()), one.detail(), 1);
+  }
+
+  @Test
   void aHolderThatNeverHearsOfTheMoveStopsWithItsLeaseOnTheTarget() {
     SimulatedThread holder = ran(a.thread().lock(one.lock()).write(one.field()));
     sim.faults.cutOff(a, 1);

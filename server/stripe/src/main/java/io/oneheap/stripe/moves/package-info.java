@@ -32,8 +32,8 @@
  *     <td>
  * <tr><td>Take
  *     <td>The target saves that too. Each node connects to both stripes again, and checks in
- *     <td>Both stripes stall for that long. The source's cached copies are rechecked at the next
- *         use
+ *     <td>Both stripes stall for that long. Cached copies of the moved objects are rechecked at
+ *         their next use
  * <tr><td>Erase
  *     <td>The source removes its copy, once every stripe knows the new owner
  *     <td>Nothing

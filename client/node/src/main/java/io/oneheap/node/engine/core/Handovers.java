@@ -155,7 +155,8 @@ final class Handovers {
     Partitions lost = Partitions.where(each -> news.contains(each) && !keepsGrants(each, heard));
     long sources = memberships.ownersOf(news);
     for (Membership source : memberships.in(sources)) {
-      node.unfollowAll(source);
+      // Its other copies are kept through the check-in, as in a failover.
+      node.unfollowAll(source, id -> news.contains(Ids.partition(id)));
       node.executors.forgetQueues(source);
       lulls.remove(source);
       if (!node.batches.areOverOn(source)) {

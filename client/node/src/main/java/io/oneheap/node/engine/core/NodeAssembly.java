@@ -59,6 +59,7 @@ import io.oneheap.node.section.Stalls;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.net.Address;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -333,8 +334,12 @@ final class NodeAssembly {
   }
 
   void unfollowAll(Membership owner) {
+    unfollowAll(owner, id -> true);
+  }
+
+  void unfollowAll(Membership owner, LongPredicate ids) {
     recent.outdatingAll(owner);
-    copies.unfollowAll(owner);
+    copies.unfollowAll(owner, ids);
     changes.advance();
   }
 
