@@ -10,6 +10,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.collections.contents.Sequels;
 import io.oneheap.runtime.monitors.HeapLock;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.StoredServices;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -65,10 +66,26 @@ public final class LockOperations {
     }
     BodyPermits permits = new BodyPermits();
     Blocks.Elsewhere<T> offers = gates.isEmpty() && !hasPass ? elsewhere : (lock, later) -> null;
+    List<Handle> names = StoredServices.locksOf(first);
     return Sequels.<T>around(
         body,
         undoable ->
-            permits.around(() -> underLocks(first, gates, () -> permits.inBody(undoable), offers)));
+            permits.around(
+                () ->
+                    LockOperations.<T>underNames(
+                        names,
+                        () -> underLocks(first, gates, () -> permits.inBody(undoable), offers))));
+  }
+
+  /** Takes a stored service's names ahead of its own lock, as {@code synchronized} does. */
+  private static <T extends @Nullable Object> T underNames(List<Handle> names, Supplier<T> rest) {
+    Node node = Shared.node();
+    if (names.isEmpty() || !node.strand().mayTakeAnyLock()) {
+      return rest.get();
+    }
+    List<Handle> later = names.subList(1, names.size());
+    return node.blocks.<T>atomically(
+        node.strand(), names.subList(0, 1), () -> underNames(later, rest));
   }
 
   private static <T extends @Nullable Object> T underLocks(

@@ -58,7 +58,8 @@
  *       shared data in their block.
  *   <li><b>In a snapshot or a <code>&#64;Delegated</code> method</b> the monitor keeps out other
  *       nodes too, but {@code notify} wakes only its own node. A snapshot still reads its one
- *       moment.
+ *       moment. Such a method's writes are saved only as it returns, so the monitor's next holder
+ *       may miss them.
  *   <li><b>A lock has a name for each service that has it,</b> and for the first names of renamed
  *       classes and fields. A thread takes them all, so nodes with one name in common exclude each
  *       other.

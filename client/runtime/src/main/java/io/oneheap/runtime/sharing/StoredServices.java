@@ -1,8 +1,11 @@
 package io.oneheap.runtime.sharing;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.sharing.Graph.Member;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,6 +34,9 @@ public final class StoredServices {
   /** The names' locks by an object's id, in the order in which every node takes them. */
   private static final Map<Long, List<Handle>> LOCKS = new ConcurrentHashMap<>();
 
+  /** The name of each of those locks. */
+  private static final Map<Handle, String> NAMES = new ConcurrentHashMap<>();
+
   private static final ClassValue<AtomicBoolean> IS_OF_SERVICE =
       new ClassValue<>() {
         @Override
@@ -51,6 +57,18 @@ public final class StoredServices {
   /** Returns the locks that a shared object's monitor takes ahead of its own. Mostly none. */
   public static List<Handle> locksOf(Handle object) {
     return areAny ? LOCKS.getOrDefault(object.id(), List.of()) : List.of();
+  }
+
+  /** Does the same for several objects, whose names are then in one order. */
+  public static List<Handle> locksOf(List<Handle> objects) {
+    if (!areAny) {
+      return List.of();
+    }
+    return objects.stream()
+        .flatMap(object -> locksOf(object).stream())
+        .distinct()
+        .sorted(Comparator.comparing(lock -> requireNonNull(NAMES.get(lock))))
+        .toList();
   }
 
   static void expect(Class<?> ofService) {
@@ -94,9 +112,9 @@ public final class StoredServices {
   private static void learn(List<String> note) {
     Map<Long, List<Handle>> found = new ConcurrentHashMap<>();
     for (int at = 0; at + 1 < note.size(); at += 2) {
-      found
-          .computeIfAbsent(Long.valueOf(note.get(at)), any -> new ArrayList<>())
-          .add(MonitorLocks.ofService(note.get(at + 1)));
+      Handle lock = MonitorLocks.ofService(note.get(at + 1));
+      NAMES.put(lock, note.get(at + 1));
+      found.computeIfAbsent(Long.valueOf(note.get(at)), any -> new ArrayList<>()).add(lock);
     }
     LOCKS.putAll(found);
     areAny = true;

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -113,6 +115,20 @@ class MonitorNamesIT extends TwoNodes {
     String name = "reached " + part;
     alice.run(heap -> stored(heap, name, name));
     Turns.Visitor onBob = heap -> timeUnder(monitorOf(stored(heap, name, name), part));
+    assertThat(Turns.waits(alice, heap -> monitorOf(desk(name), part), bob, onBob)).isTrue();
+  }
+
+  /** A body that took only the object's own lock would deadlock with a block that has the name. */
+  @ParameterizedTest
+  @ValueSource(strings = {"service", "field"})
+  void anAtomicBodyThatListsItTakesItsNamesFirst(String part) {
+    String name = "listed " + part;
+    Turns.Visitor onBob =
+        heap -> {
+          List<Object> locks = List.of(monitorOf(stored(heap, name, name), part));
+          Supplier<Long> body = System::nanoTime;
+          return () -> heap.atomically(locks, body);
+        };
     assertThat(Turns.waits(alice, heap -> monitorOf(desk(name), part), bob, onBob)).isTrue();
   }
 
