@@ -106,7 +106,7 @@ class RemovalScenariosTest extends Story {
     return sim.stripes.get(1).active().status().isRemoved();
   }
 
-  /** A call that first saves its thread's writes can leave after the node has agreed to a move. */
+  /** A call first saves its thread's writes, and its node agrees to a move meanwhile. */
   @Test
   void aCallThatAwaitsItsSaveAsAStripeIsRemovedGetsItsAnswer() {
     List<Long> results = new ArrayList<>();
