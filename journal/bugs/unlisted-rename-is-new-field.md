@@ -8,7 +8,7 @@
 - **Cost:** a release that does remove one field and add another of its type needs a line. A class that lacks a stored field has one more entry in the type table.
 
 As first landed, it also refused to cache a result with such a field, though an entry of the old shape is only a miss. Now a cached result may list the class, and the heap keeps the doubt.
-On that node an older object's field then throws, and on any other so does a first use outside a cache.
+On that node an older object's field then throws, and on any other so does a first use outside a cache. That [left a way to lose data](cached-rename-stores-unread-field.md).
 
 The heap cannot tell which version is the older. If the newer one is the first ever to use the class, the older needs the line, as in `AddedFieldsIT.theNewVersionMayComeFirst`, which was given one.
 

@@ -22,4 +22,5 @@ Older agents ignore the new field, and so need no level.
 ## The bound
 
 The walk looks into every unshared object, as the store then does. An object that is shared already may come from another cache, so it counts too. But it may also lead to the whole heap.
-So the walk opens eight of each class, and 64 slots of a collection. A class that first appears beyond those is missed, and so are the entries of a shared concurrent map.
+So the walk opens eight of each class, and 64 slots of a collection. Alone, that [missed a class in a nested result](../bugs/nested-cached-result-lacks-field.md). So a walk that stops short adds all that this node's other shapes have had beside the classes which it found.
+That can only add misses, and only between releases. A larger bound would have each store fetch thousands of live objects. The rest [is open](../bugs/cached-result-hides-old-part.md).

@@ -20,6 +20,7 @@ Watched code reports its own calls. What is left is the code that a framework ca
 
 The last filter, which forgot the calls of all filters, is gone. A filter that records an idempotency key has had an effect.
 So that a plain filter costs a site nothing, `chain.doFilter` and the calls that only set a header or build a response count as no effect.
+That was [wrong for a cookie](../bugs/refusal-keeps-cookie-of-dropped-change.md) that a page sets, or that goes with a filter's write.
 
 ## What the rule would have cost by itself
 

@@ -19,6 +19,12 @@ public interface RequestHooks {
 
     void noteWorkSetOff();
 
+    /**
+     * A filter has set a cookie, which a refusal keeps. So it is an effect if a filter has also
+     * written anything, since the cookie may tell of that.
+     */
+    void noteCookie();
+
     /** Runs the framework's own work, which is never refused, and which a repeat may do again. */
     <T extends @Nullable Object> T aside(Supplier<T> work);
 

@@ -30,6 +30,7 @@ import org.springframework.security.config.annotation.web.builders.HttpSecurity;
 import org.springframework.security.web.SecurityFilterChain;
 import org.springframework.web.bind.annotation.ExceptionHandler;
 import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
 
 /** Sells seats, also on a train that more customers want than it can serve. */
@@ -75,6 +76,9 @@ public class SaleSite {
         Payments.charge();
       } else if (request.getParameter("token") != null) {
         ((HttpServletResponse) response).addCookie(new Cookie("token", "next"));
+        if (request.getParameter("token").equals("noted")) {
+          cart(((HttpServletRequest) request).getSession(), "cart").asked++;
+        }
       }
       chain.doFilter(request, response);
     };
@@ -174,6 +178,17 @@ public class SaleSite {
       }
       return seat;
     };
+  }
+
+  @GetMapping("/bookFromCookie")
+  int bookFromCookie(HttpServletResponse response, String train) {
+    response.addHeader("Set-Cookie", "cart=; Max-Age=0");
+    return bookAsGuest(train);
+  }
+
+  @GetMapping("/bookWithReceipt")
+  int bookWithReceipt(@RequestParam("card") Payments.Receipt receipt, String train) {
+    return bookAsGuest(train);
   }
 
   @GetMapping("/saveFirst")

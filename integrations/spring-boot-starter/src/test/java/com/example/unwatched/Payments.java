@@ -5,6 +5,7 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.springframework.core.env.Environment;
+import org.springframework.format.FormatterRegistry;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.servlet.HandlerInterceptor;
@@ -15,6 +16,9 @@ import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
 @RestController
 public class Payments implements WebMvcConfigurer, HandlerInterceptor {
   private static final AtomicInteger CHARGES = new AtomicInteger();
+
+  /** What a converter makes of a card. */
+  public record Receipt(String card) {}
 
   private final SaleSite sale;
   private final boolean intercepts;
@@ -37,6 +41,23 @@ public class Payments implements WebMvcConfigurer, HandlerInterceptor {
   int pay(String train) {
     charge();
     return sale.bookAsGuest(train);
+  }
+
+  /** Its address does not name the train, as a form's does not. */
+  @GetMapping("/payByHeader")
+  int payByHeader(HttpServletRequest request) {
+    return pay(request.getHeader("Train"));
+  }
+
+  @Override
+  public void addFormatters(FormatterRegistry registry) {
+    registry.addConverter(
+        String.class,
+        Receipt.class,
+        card -> {
+          charge();
+          return new Receipt(card);
+        });
   }
 
   @Override

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In each test, a request on one node keeps a train's lock and its own session's. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -156,6 +157,49 @@ class BusyLocksIT {
 
     assertAsksAgain(refused);
     assertThat(refused.headers().allValues("Set-Cookie")).containsExactly("token=next");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/bookFromCookie%s", "/bookAsGuest%s&token=noted"})
+  void aRequestWhoseCookieMayTellOfItsChangesIsNotRefused(String page) {
+    assertWaitsInAFullRoom(page.formatted(hot));
+  }
+
+  @Test
+  @ExpectedToFail(value = "unwatched-payment-told-to-retry", withExceptions = AssertionError.class)
+  void norIsOneThatHasPaidInAnUnwatchedConverter() {
+    assertWaitsInAFullRoom("/bookWithReceipt" + hot + "&card=1");
+  }
+
+  @Test
+  @ExpectedToFail(value = "busy-address-refuses-bystander", withExceptions = AssertionError.class)
+  void aRequestForAnotherTrainIsServedAtTheSameAddress() {
+    fillTheBound();
+    assertAsksAgain(customer().visit(site, "/book" + hot));
+    for (int i = 1; i <= BOUND / 2; i++) {
+      waiting.add(payFor(hot.substring(hot.indexOf('=') + 1)));
+      awaitWaiting(BOUND + i);
+    }
+
+    assertThat(payFor("calm").join().statusCode()).isEqualTo(200);
+  }
+
+  private CompletableFuture<HttpResponse<String>> payFor(String train) {
+    Client client = new Client();
+    return client.send(
+        client.request(site, "/payByHeader").header("Train", train), BodyHandlers.ofString());
+  }
+
+  private void assertWaitsInAFullRoom(String page) {
+    Client customer = customer();
+    fillTheBound();
+    assertAsksAgain(customer().visit(site, "/book" + hot));
+
+    CompletableFuture<HttpResponse<String>> answer = send(customer, site, page);
+
+    await(() -> answer.isDone() || site.number("/meter?name=requests.waiting") > BOUND);
+    releaseAndExpectAllServed();
+    assertThat(answer.join().statusCode()).isEqualTo(200);
   }
 
   /** The blocker's session is in use on the other node, and the first visitor's on this one. */

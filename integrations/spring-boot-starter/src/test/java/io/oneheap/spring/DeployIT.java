@@ -14,6 +14,7 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two releases of an application, side by side. */
 @Timeout(180)
@@ -106,6 +107,7 @@ class DeployIT {
         record Quote(%1$s) {}
         record %3$s(String name) {}
         enum Tier { PLAIN, %4$s }
+        record Offer(Quote quote) {}
         record Same(Tier tier, List<String> notes) {}
 
         static final AtomicInteger LOADS = new AtomicInteger();
@@ -116,6 +118,12 @@ class DeployIT {
           return switch (what) {
             case "quote" -> new Quote(%2$s);
             case "quotes" -> Map.of("York", new ArrayList<>(List.of(new Quote(%2$s))));
+            case "offers" -> { // Only the last has a quote.
+              List<Offer> offers = new ArrayList<>();
+              while (offers.size() < 100) offers.add(new Offer(null));
+              offers.add(new Offer(new Quote(%2$s)));
+              yield offers;
+            }
             case "stops" -> new ArrayList<>(List.of(new %3$s("York")));
             case "tier" -> new Same(Tier.%4$s, null);
             default -> new Same(Tier.PLAIN, new ArrayList<>(List.of("quiet")));
@@ -172,6 +180,48 @@ class DeployIT {
         assertThat(old.get(first + "same")).isEqualTo(next.get(later + "same"));
         assertThat(next.number("/quoteLoads")).as(how).isEqualTo(loads);
       }
+
+      assertThat(old.get("/cached?how=nested&key=k&what=offers")).contains("fare=40]");
+      assertThat(next.get("/cached?key=k&what=offers")).contains("fee=5");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "cached-result-hides-old-part", withExceptions = AssertionError.class)
+  void soIsALongResultOfAnEarlierAgent(@TempDir Path directory) throws IOException {
+    String before = QUOTES.formatted("int fare", "40", "Stop", "GOLD");
+    String after = QUOTES.formatted("int fare, int fee", "40, 5", "Stop", "GOLD");
+    try (LocalCluster servers =
+            LocalCluster.start(directory.resolve("heap"), SiteNode.SERVERS.withSize(1));
+        SiteNode old = launch(servers, directory.resolve("old"), before);
+        SiteNode next = launch(servers, directory.resolve("next"), after)) {
+      old.awaitServing().get("/cached?how=bare&key=k&what=offers");
+      assertThat(next.awaitServing().get("/cached?key=k&what=offers")).contains("fee=5");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "kept-result-loses-renamed-field", withExceptions = AssertionError.class)
+  void aCachedResultThatIsAlsoStoredKeepsARenamedField(@TempDir Path directory) throws IOException {
+    String kept =
+        """
+        @GetMapping("/kept")
+        String kept() {
+          return "" + io.oneheap.Heap.connect().root("kept", () ->
+              caches.getCache("quotes").get("k", () -> load("quote")));
+        }
+        @GetMapping("/quoteLoads")
+        """;
+    String code = QUOTES.replace("@GetMapping(\"/quoteLoads\")", kept);
+    String before = code.formatted("int fare", "40", "Stop", "GOLD");
+    String after = code.formatted("int price", "40", "Stop", "GOLD");
+    try (LocalCluster servers =
+            LocalCluster.start(directory.resolve("heap"), SiteNode.SERVERS.withSize(1));
+        SiteNode old = launch(servers, directory.resolve("old"), before);
+        SiteNode next = launch(servers, directory.resolve("next"), after)) {
+      old.awaitServing().get("/cached?key=k&what=quote");
+      new Client().visit(next.awaitServing(), "/kept");
+      assertThat(new Client().visit(old, "/kept").body()).doesNotContain("fare=0");
     }
   }
 
@@ -251,7 +301,9 @@ class DeployIT {
     String stored =
         """
         @GetMapping("/stored")
-        String stored() { return "" + io.oneheap.Heap.connect().root("quote", () -> load("quote")); }
+        String stored(String as) {
+          return "" + io.oneheap.Heap.connect().root("quote" + as, () -> load("quote"));
+        }
         @GetMapping("/quoteLoads")
         """;
     UnaryOperator<String> storing = code -> code.replace("@GetMapping(\"/quoteLoads\")", stored);
@@ -271,6 +323,8 @@ class DeployIT {
         assertThat(Files.readString(node.process().log())).contains("Quote#price = fare");
       }
       assertThat(later.get(cached)).isEqualTo("Quote[price=45]");
+      assertThat(new Client().visit(next, "/stored?as=new").statusCode()).isEqualTo(500);
+      assertThat(old.get("/stored?as=new")).isEqualTo("Quote[fare=40]");
     }
   }
 

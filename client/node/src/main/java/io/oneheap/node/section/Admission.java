@@ -40,6 +40,7 @@ public final class Admission implements Request {
   private boolean isAside;
   private int savesBefore;
   private boolean hasSetOffWork;
+  private boolean hasSetCookie;
 
   Admission(Strand strand) {
     this.strand = strand;
@@ -48,6 +49,7 @@ public final class Admission implements Request {
   Request beginRequest(int bound, BooleanSupplier mayRefuse) {
     mostWaiting = bound;
     this.mayRefuse = mayRefuse;
+    hasSetCookie = false;
     forgetEffects();
     return this;
   }
@@ -101,6 +103,19 @@ public final class Admission implements Request {
   public void noteWorkSetOff() {
     hasSetOffWork = true;
     strand.notedReads().isInRequest = false; // Later calls tell nothing new.
+  }
+
+  @Override
+  public void noteCookie() {
+    hasSetCookie = true;
+    notePassingOn();
+  }
+
+  /** A filter passes its request on. A refusal would keep its cookie, and drop its writes. */
+  public void notePassingOn() {
+    if (hasSetCookie && strand.hasUnpublishedWork()) {
+      noteWorkSetOff();
+    }
   }
 
   @Override

@@ -17,6 +17,8 @@ import io.oneheap.runtime.types.Kinds;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.WeakHashMap;
@@ -37,6 +39,9 @@ final class Shapes {
 
   private static final Set<String> OWN = ConcurrentHashMap.newKeySet();
 
+  /** For each line of this node's shapes, all the lines that have been in a shape with it. */
+  private static final Map<String, Set<String>> COMPANIONS = new ConcurrentHashMap<>();
+
   /** The entries with no shape in which this node has found nothing missing. */
   private static final Set<Handle> WHOLE =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
@@ -46,8 +51,14 @@ final class Shapes {
   static String of(Object result) {
     Set<Kind> kinds = new HashSet<>();
     Set<String> parts = new TreeSet<>();
+    boolean[] hasSkipped = {false};
     Reach.Visitor listing =
         new Reach.Visitor() {
+          @Override
+          public void skipped() {
+            hasSkipped[0] = true;
+          }
+
           @Override
           public void object(Kind kind) {
             if (kinds.add(kind) && isProgramsOwn(kind.name())) {
@@ -65,7 +76,26 @@ final class Shapes {
           }
         };
     DroppedFields.forCachedResult(() -> Reach.walk(result, listing));
-    return String.join("\n", parts);
+    if (hasSkipped[0]) {
+      // What it has left out may be from another cached result, whose shape this node has seen.
+      List.copyOf(parts).forEach(part -> parts.addAll(COMPANIONS.getOrDefault(part, Set.of())));
+    }
+    String shape = String.join("\n", parts);
+    if (!OWN.contains(shape)) {
+      noteOwn(shape);
+    }
+    return shape;
+  }
+
+  private static void noteOwn(String shape) {
+    List<String> parts = shape.lines().toList();
+    for (String part : parts) {
+      COMPANIONS.computeIfAbsent(part, any -> ConcurrentHashMap.newKeySet()).addAll(parts);
+    }
+    if (OWN.size() >= MOST_KEPT) {
+      OWN.clear();
+    }
+    OWN.add(shape);
   }
 
   private static boolean isProgramsOwn(String kindName) {
@@ -88,10 +118,8 @@ final class Shapes {
       return true;
     } else if (!shape.lines().allMatch(Shapes::isOwn)) {
       return false;
-    } else if (OWN.size() >= MOST_KEPT) {
-      OWN.clear();
     }
-    OWN.add(shape);
+    noteOwn(shape);
     return true;
   }
 

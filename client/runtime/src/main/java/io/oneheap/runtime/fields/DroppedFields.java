@@ -6,6 +6,7 @@ import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.OtherVersion;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.jvm.Renames;
+import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.TypeTable;
 import java.lang.reflect.Modifier;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DroppedFields {
   private static final ThreadLocal<Boolean> IS_FOR_CACHE = new ThreadLocal<>();
+  private static final WeakIdentityMap<Boolean> CACHED = new WeakIdentityMap<>(gone -> {});
 
   private final TypeTable types = JoinedHeap.get().types();
   private final String entry;
@@ -55,6 +57,15 @@ public final class DroppedFields {
       listing.run();
     } finally {
       IS_FOR_CACHE.remove();
+    }
+  }
+
+  /** Throws unless an object whose class has a doubted field is part of a cached result. */
+  static void requireCached(Object instance, String question) {
+    if (IS_FOR_CACHE.get() != null) {
+      CACHED.putIfAbsent(instance, true);
+    } else if (CACHED.get(instance) == null) {
+      throw OtherVersion.refusal(question); // If it is a rename, no other version would read it.
     }
   }
 

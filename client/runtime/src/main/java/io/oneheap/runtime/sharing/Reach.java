@@ -40,6 +40,9 @@ public final class Reach {
 
     default void value(ValueKind kind, Object value) {}
 
+    /** The walk leaves out a shared object, or the rest of a shared collection. */
+    default void skipped() {}
+
     /** This node cannot read a part, or cannot store it. The walk goes on with the rest. */
     default void refused() {}
   }
@@ -109,6 +112,7 @@ public final class Reach {
       visitor.object(kind);
     }
     if (openedByType.merge(handle.type(), 1, Integer::sum) > OBJECTS_OF_A_CLASS) {
+      visitor.skipped();
       return;
     } else if (kind != null) {
       visitor.opening(kind, handle);
@@ -119,6 +123,9 @@ public final class Reach {
             ? version.length()
             : Math.min(version.length(), SLOTS_OF_A_COLLECTION);
     if (version.width() == Body.VALUES) {
+      if (slots < version.length()) {
+        visitor.skipped();
+      }
       Shared.prefetch(version, 0, slots);
       for (int slot = 0; slot < slots; slot++) {
         add(version.get(slot));

@@ -56,6 +56,7 @@ public final class SetOffWork {
   public static void passingOn() {
     if (isDue()) {
       Strand strand = Shared.node().strand();
+      strand.admission.notePassingOn();
       strand.expose();
       strand.noteWorkSetOffInSections();
     }

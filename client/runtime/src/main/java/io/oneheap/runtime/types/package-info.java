@@ -63,8 +63,8 @@
  * <p>That may be a rename, if the two have one type. So the first use of the class throws {@code
  * UnshareableException}, unless the new field has a line in either file. It does not if the last
  * node to begin using the class had already lacked the old field, or if any has had the new one. A
- * result of Spring's caches is stored with no line. On its node, only the read of that field in an
- * older object then throws.
+ * result of Spring's caches is stored with no line. On its node, the read of that field in an older
+ * object then throws, and so does sharing an object of that class in any other way.
  *
  * <h2>Anonymous and local classes</h2>
  *

@@ -26,9 +26,10 @@
  * <tr><td>A release adds or removes a field of a class that a result leads to, or lacks that class
  *         or one of the result's enum constants
  *     <td>The other version's result is a miss, and is replaced. A listed rename changes nothing.
- *         Of the parts that were shared before the call, only the first few of each class count,
- *         and no entries of a concurrent map. The same goes for all of a result that an agent
- *         before 0.3.1 has stored, and there a field that this node lacks is no miss
+ *         Of the parts that were shared before the call, the first few of each class count, with
+ *         all that other cached results have had beside them, but no entries of a concurrent map.
+ *         Of a result that an agent before 0.3.1 has stored, only the first few count, and there a
+ *         field that this node lacks is no miss
  * <tr><td>A key is evicted during its {@code sync} load
  *     <td>The eviction does not wait. The caller gets the result, which is not stored
  * <tr><td>An argument is changed after the call

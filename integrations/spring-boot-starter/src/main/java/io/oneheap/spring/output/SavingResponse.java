@@ -4,6 +4,7 @@ import io.oneheap.spring.output.ResponseGate.Step;
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.WriteListener;
+import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.FilterWriter;
@@ -20,6 +21,7 @@ public final class SavingResponse extends HttpServletResponseWrapper {
 
   private final ResponseGate gate;
   private final Size size;
+  private final Runnable noteCookie;
 
   /** How long one response is, through all its dispatches. Its last write must not be held. */
   public static final class Size {
@@ -39,8 +41,10 @@ public final class SavingResponse extends HttpServletResponseWrapper {
     }
   }
 
-  public SavingResponse(HttpServletResponse response, ResponseGate gate, Size size) {
+  public SavingResponse(
+      HttpServletResponse response, ResponseGate gate, Size size, Runnable noteCookie) {
     super(response);
+    this.noteCookie = noteCookie;
     this.gate = gate;
     this.size = size;
   }
@@ -93,7 +97,16 @@ public final class SavingResponse extends HttpServletResponseWrapper {
     super.setBufferSize(bytes);
   }
 
+  @Override
+  public void addCookie(Cookie cookie) {
+    noteCookie.run();
+    super.addCookie(cookie);
+  }
+
   private void header(String name, @Nullable String value, Runnable set) {
+    if ("Set-Cookie".equalsIgnoreCase(name)) {
+      noteCookie.run();
+    }
     if (value != null && CONTENT_LENGTH.equalsIgnoreCase(name)) {
       setLength(Long.parseLong(value), set);
     } else {

@@ -2,6 +2,7 @@ package io.oneheap.spring.session;
 
 import io.oneheap.RequestHooks.Request;
 import jakarta.servlet.DispatcherType;
+import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,24 @@ final class Place {
       leaveOverflow = own.room.overflow(own.asked);
     }
     return may;
+  }
+
+  /** A refusal keeps cookies, and a page's may tell of what that page has yet to do. */
+  void noteCookie() {
+    Dispatch own = own();
+    if (own == null || own.work.hasHadEffect()) {
+      return;
+    } else if (isInServlet()) {
+      own.work.noteWorkSetOff();
+    } else {
+      own.work.noteCookie();
+    }
+  }
+
+  private static boolean isInServlet() {
+    String servlet = HttpServlet.class.getName();
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(servlet)));
   }
 
   void noteTask() {

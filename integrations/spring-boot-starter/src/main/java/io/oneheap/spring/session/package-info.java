@@ -55,14 +55,16 @@
  * <p>A busy lock, a session that stays in use, a nearly full heap, a change of id and a lost
  * snapshot can each refuse a request. <b>The answer is a 503 only if asking again repeats
  * nothing,</b> and otherwise a 500. A 503 drops the request's unsaved changes, and keeps the
- * cookies that it has set, apart from the session's. Either drops those of a block that it cuts
- * short. These cannot be repeated:
+ * cookies that its filters have set, apart from the session's. Either drops those of a block that
+ * it cuts short. These cannot be repeated:
  *
  * <ul>
  *   <li>One that has saved anything, apart from beginning its session or recording an access.
  *   <li>One whose code has handed over a task, or may have set off work, under a lock or not, and
  *       before the refusal or after it. A payment call counts, and so does a query, a call through
  *       a proxy, or the session's {@code setAttribute}. A filter's {@code chain.doFilter} does not.
+ *   <li>One whose servlet or controller has set a cookie, or whose filters have both set a cookie
+ *       and changed shared data.
  *   <li>One that has run a servlet, a filter, a controller, an aspect or a template outside the
  *       agent's packages. If an interceptor, an argument resolver or a controller advice is outside
  *       them, that goes for every request once Spring MVC has chosen its handler.
