@@ -1,7 +1,9 @@
-# A periodic task that resets a busy counter ends (open)
+# A periodic task that reset a busy counter ended (fixed in part)
 
 - **Found** by an independent, model-run test of the fix for [atomic-body-drops-read-lock](atomic-body-drops-read-lock.md), on real processes.
 - **Showed:** a task read a counter, took 0.1 s to report it, and set it to zero. Under traffic it was refused 13 times, and never ran again. On 0.3.0 it went on, and lost the additions in between.
-- **Cause:** a run is an atomic body, and is refused where it would overwrite a change.
-- **Not fixed:** by reasoning, each way out is worse. Saving the run loses updates. Repeating it for ever repeats its mails. Taking the value's lock at the read can deadlock with a writer that holds a monitor which the task needs. The exception names the remedy.
-- **Test:** the slow case of this name.
+- **Cause:** a run is an atomic body, and is refused where it would overwrite a change. The 13th refusal was saved as the task's failure.
+- **Fix:** a periodic task logs that refusal, and is filed for its next run.
+- **Test:** `RepeatsIT.aPeriodicTaskOutlivesItsRefusals_andLosesNoUpdate`.
+- **Cost:** a periodic task that is always refused, as for a limit, does its outside work 13 times for each period.
+- **Not fixed:** no run is saved while the value stays busy, as the slow case `busy-value-refuses-task` shows. By reasoning, both ways out are worse. Saving the run loses updates. Taking the value's lock at the read can deadlock with a writer that holds a monitor which the task needs.

@@ -171,8 +171,21 @@ final class Attempt {
       return pause(blame == Blame.FAULT ? run.faults++ : run.mishaps++);
     } else if (failures.leave(run, task, failure)) {
       return LEAVE;
+    } else if (job.isPeriodic() && Failures.isRefusal(failure)) {
+      return skip(task, failure, runLock);
     }
     return saveFailure(task, failure, runLock);
+  }
+
+  /** A refusal depends on what other threads do, so the next period's run may be saved. */
+  private long skip(@Nullable Object task, Throwable refusal, Handle runLock) {
+    try {
+      atomically(runLock, () -> endWith(null));
+    } catch (Undo cancelledOrBusy) {
+      return 0;
+    }
+    failures.skips(task, refusal);
+    return OVER;
   }
 
   /** Offers the run to the holder of a lock that the task takes. */
@@ -215,14 +228,18 @@ final class Attempt {
         .ran(node.strand(), candidates, TaskLocks.workNanos(candidates) - calledNanos);
     // A task that has cancelled itself has the monitor, and its writes stand.
     if (!node.blocks.hasDraftOf(node.strand(), job.handle()) || job.awaitsRun(run.dueNanos)) {
-      end(
-          () -> {
-            job.returned(result);
-            if (job.isPeriodic()) {
-              filing.accept(job);
-            }
-          });
+      endWith(result);
     }
+  }
+
+  private void endWith(@Nullable Object result) {
+    end(
+        () -> {
+          job.returned(result);
+          if (job.isPeriodic()) {
+            filing.accept(job);
+          }
+        });
   }
 
   private @Nullable Object call(Object task) {

@@ -68,6 +68,10 @@ final class Failures {
         .toList();
   }
 
+  static boolean isRefusal(Throwable failure) {
+    return causes(failure).stream().anyMatch(BatchRefusedException.class::isInstance);
+  }
+
   /** An exception that cannot be shared is stored as its text, trace and causes. */
   static void store(Throwable failure, Job<?> job) {
     try {
@@ -87,6 +91,10 @@ final class Failures {
   void ofTask(@Nullable Object task, Throwable failure) {
     backlog.noteFailure(task, failure);
     LOG.log(WARNING, describe(task) + " threw, and will not run again.", failure);
+  }
+
+  void skips(@Nullable Object task, Throwable refusal) {
+    LOG.log(WARNING, describe(task) + " was refused too often, and skips this period.", refusal);
   }
 
   void repeats(@Nullable Object task, String why) {

@@ -34,7 +34,8 @@
  * <tr><td>The servers are away, or their store is full
  *     <td>It is repeated until that is over
  * <tr><td>Its batch is refused, or it loses its moment
- *     <td>It is repeated 12 times, with about 13 s of pauses, and then fails with that exception
+ *     <td>It is repeated 12 times, with about 13 s of pauses, and then fails with that exception.
+ *         A periodic task that is refused only skips that run
  * <tr><td>It reads one moment for over 30 s, and meets a change
  *     <td>It fails at once, since a repeat would too. Put a long walk in {@code heap.snapshot}, or
  *         split it into tasks

@@ -27,6 +27,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** A failure of the node's leaves a task for another run, and none is repeated for ever. */
 class RepeatsIT {
   private static final AtomicInteger STARTS = new AtomicInteger();
+  private static final AtomicInteger ADDITIONS = new AtomicInteger();
+  private static final int BUSY_STARTS = 17;
   private static volatile boolean isPoolClosed;
 
   @RegisterExtension final TestCluster cluster = new TestCluster(spec -> spec.withSize(1));
@@ -162,6 +164,42 @@ class RepeatsIT {
     assertThat(contentOf(node.process().log().toFile()).lines())
         .filteredOn(line -> line.contains("will run again"))
         .hasSizeGreaterThanOrEqualTo(12);
+  }
+
+  /** Its first runs wait until another thread has added to the counter that they have read. */
+  private record Reset(AtomicInteger requests, Board board) implements Runnable {
+    @Override
+    public void run() {
+      int count = requests.get();
+      int start = STARTS.incrementAndGet();
+      if (start <= BUSY_STARTS) {
+        until(() -> ADDITIONS.get() >= start);
+      }
+      requests.set(0);
+      board.mark(count);
+    }
+  }
+
+  @Test
+  void aPeriodicTaskOutlivesItsRefusals_andLosesNoUpdate() {
+    TestNode node = cluster.node();
+    node.run(
+        heap -> {
+          Board board = Board.of(heap, "board");
+          AtomicInteger requests = heap.root("requests", AtomicInteger::new);
+          Future<?> future =
+              heap.executor("jobs")
+                  .scheduleWithFixedDelay(new Reset(requests, board), 0, 100, MILLISECONDS);
+          while (ADDITIONS.get() < BUSY_STARTS) {
+            until(() -> future.isDone() || STARTS.get() > ADDITIONS.get());
+            assertThat(future.isDone()).isFalse();
+            requests.incrementAndGet();
+            ADDITIONS.incrementAndGet();
+          }
+          until(() -> board.marks().size() >= 2);
+          assertThat(board.marks()).startsWith(BUSY_STARTS, 0);
+        });
+    assertThat(contentOf(node.process().log().toFile())).contains("skips this period");
   }
 
   @Test

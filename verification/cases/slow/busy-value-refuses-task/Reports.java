@@ -1,5 +1,6 @@
 package check;
 
+import static check.Kit.after;
 import static check.Kit.expect;
 import static check.Kit.root;
 import static check.Kit.say;
@@ -34,13 +35,14 @@ public class Reports implements Runnable {
               Heap.connect()
                   .executor(args[0])
                   .scheduleWithFixedDelay(site, 0, 200, TimeUnit.MILLISECONDS);
-          while (!task.isDone() && site.reports.get() < 3) {
+          for (long end = after(45); site.reports.get() < 3 && System.nanoTime() < end; ) {
             if (args[0].equals("busy")) {
               site.requests.incrementAndGet();
             }
             Thread.sleep(5);
           }
-          expect("the task goes on reporting", !task.isDone());
+          expect("the task has not ended", !task.isDone());
+          expect("it has reported three times", site.reports.get() >= 3);
         });
   }
 }
