@@ -1,7 +1,9 @@
-# A body's second look at a skip list does not count (open)
+# A body's second look at a skip list did not count (fixed)
 
 - **Found** by an independent, model-run test of the fix for [atomic-body-drops-read-lock](atomic-body-drops-read-lock.md), on real processes.
 - **Showed:** a body that got a key again under its writers' lock was refused, and so was one that put a key which it had never read. Both worked on 0.3.0.
-- **Cause:** the body keeps the version that it first read, for all entries.
-- **Not fixed:** the rule for [hash maps](checked-again-is-refused.md) would let any later read, even of the size, excuse a write to every key. The reads must be noted by key first. That was not tried.
-- **Test:** the slow case of this name.
+- **Cause:** the body kept the version that it first read, for all entries.
+- **Fix:** a `get` of a skip list or a copy-on-write list follows the rule for [hash maps](checked-again-is-refused.md), for its own key or index. A read of the size or of another key excuses nothing.
+- **Test:** `BodyOverwritesIT.aBodyMayLookFirstAndReadAgainUnderALock`, and three more kinds of write that must still be refused.
+- **Cost:** such a `get` searches up to three times, once the body has taken a further lock.
+- **Left:** the first read still counts for all entries, as the manual says. So a body that reads one key, and puts another that has changed since, is refused unless it gets that under a lock: the slow case `skip-list-refuses-unread-key`.

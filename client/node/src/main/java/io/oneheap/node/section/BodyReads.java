@@ -1,5 +1,7 @@
 package io.oneheap.node.section;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Mode;
@@ -9,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +21,12 @@ import org.jspecify.annotations.Nullable;
  * strand's own thread uses this.
  */
 public final class BodyReads {
-  /** A collection with one lock, as the body first read it, and as it then locked it to write. */
-  public record Whole(Slots read, @Nullable Slots locked) {}
+  /**
+   * A collection with one lock, as the body first read it, and as it then locked it to write.
+   *
+   * @param writeLocks how many the strand had at that read
+   */
+  public record Whole(Slots read, int writeLocks, @Nullable Slots locked) {}
 
   /** The read that counts for a place. */
   private static final class Read {
@@ -46,8 +53,12 @@ public final class BodyReads {
   }
 
   public void saw(long id, int slot, long digest) {
+    saw(id, slot, digest, strand.holds.writeCount());
+  }
+
+  private void saw(long id, int slot, long digest, int writeLocks) {
     reads = reads != null ? reads : new Long2ObjectOpenHashMap<>(4);
-    reads.putIfAbsent(placeOf(id, slot), new Read(digest, strand.holds.writeCount()));
+    reads.putIfAbsent(placeOf(id, slot), new Read(digest, writeLocks));
   }
 
   public boolean hasRead(long id, int slot) {
@@ -108,13 +119,36 @@ public final class BodyReads {
 
   public void sawWhole(Handle collection, Slots version) {
     wholes = wholes != null ? wholes : new HashMap<>();
-    wholes.putIfAbsent(collection, new Whole(version, null));
+    wholes.putIfAbsent(collection, new Whole(version, strand.holds.writeCount(), null));
+  }
+
+  /** Tells whether the body has taken a write lock since it first read such a collection. */
+  public boolean hasLockedSince(Handle collection) {
+    Whole whole = whole(collection);
+    return whole != null && whole.writeLocks < strand.holds.writeCount();
+  }
+
+  /** Does {@link #sawAgain} for one entry of a collection that the body has read. */
+  public void sawEntryAgain(
+      Handle collection, int entry, ToLongFunction<Slots> digest, Slots version, long ownLock) {
+    Whole whole = requireNonNull(whole(collection));
+    if (!hasRead(collection.id(), entry)) {
+      saw(collection.id(), entry, digest.applyAsLong(whole.read), whole.writeLocks);
+    }
+    sawAgain(collection.id(), entry, () -> digest.applyAsLong(version), ownLock);
+  }
+
+  /** Tells whether a later read has found this value, under a lock that the program is still in. */
+  public boolean hasSeenAgain(long id, int slot, long digest) {
+    Read read = readOf(id, slot);
+    return read != null && read.under != null && !hasChanged(id, slot, digest);
   }
 
   /** Follows taking the write lock of a collection that the body has read and not yet changed. */
   public void locked(Handle collection, Slots version) {
     if (wholes != null) {
-      wholes.computeIfPresent(collection, (same, whole) -> new Whole(whole.read, version));
+      wholes.computeIfPresent(
+          collection, (same, whole) -> new Whole(whole.read, whole.writeLocks, version));
     }
   }
 

@@ -25,9 +25,9 @@
  *       first read. That is a {@code put}, {@code putAll}, {@code replace(key, value)}, {@code
  *       setValue} or {@code set}, or an assignment, unless the body has changed that value in some
  *       other way before. If the body takes a further shared lock and gets the value again, that
- *       read counts instead while it is inside the lock. But the first read of a skip list or a
- *       copy-on-write list always counts, and for all its entries. The reads of the body's tasks do
- *       not count.
+ *       read counts instead while it is inside the lock. The first read of a skip list or a
+ *       copy-on-write list counts for all its entries, and only {@code get} reads one again. The
+ *       reads of the body's tasks do not count.
  *   <li>A body that keeps a read lock may go on to take its write lock, and passes the writers that
  *       wait. It cannot pass another call of {@code atomically} that lists the lock or does the
  *       same, nor a writer of release 0.2.0 or older. It then throws {@code UnshareableException}

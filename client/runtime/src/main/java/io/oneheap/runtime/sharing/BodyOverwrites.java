@@ -100,6 +100,24 @@ public final class BodyOverwrites {
     }
   }
 
+  /** Follows such a read that gives the program the value at one key or index. */
+  public static void gotEntry(
+      Handle collection, Slots version, Object key, Function<Slots, @Nullable Object> entry) {
+    BodyReads reads = Shared.node().strand().work().bodyReads();
+    if (reads != null && reads.hasLockedSince(collection)) {
+      reads.sawEntryAgain(
+          collection,
+          placeOf(key),
+          each -> Places.<Long>unnoted(() -> SeenValues.digest(entry.apply(each))),
+          version,
+          Shared.node().guardOf(collection).id());
+    }
+  }
+
+  private static int placeOf(Object key) {
+    return Long.hashCode(SeenValues.digest(key));
+  }
+
   /** Follows taking such a collection's write lock. */
   public static void lockedWhole(Strand strand, Handle collection) {
     BodyReads reads = strand.work().bodyReads();
@@ -110,7 +128,7 @@ public final class BodyOverwrites {
 
   /** Precedes a {@code put} or {@code set} there. {@code entry} finds the stored value, or null. */
   public static void beforeOverwrite(
-      Handle collection, Function<Slots, @Nullable Object> entry, String name) {
+      Handle collection, Object key, Function<Slots, @Nullable Object> entry, String name) {
     Strand strand = Shared.node().strand();
     BodyReads reads = strand.work().bodyReads();
     BodyReads.Whole whole = reads == null ? null : reads.whole(collection);
@@ -123,7 +141,9 @@ public final class BodyOverwrites {
             () -> {
               Object found = entry.apply(locked);
               return !Objects.equals(found, entry.apply(whole.read()))
-                  && Objects.equals(found, entry.apply(Shared.node().read(strand, collection)));
+                  && Objects.equals(found, entry.apply(Shared.node().read(strand, collection)))
+                  && !readsOf(strand)
+                      .hasSeenAgain(collection.id(), placeOf(key), SeenValues.digest(found));
             });
     if (isMissed) {
       throw Shared.node().blocks.refuseOverwrite(strand, "an entry of a " + name);

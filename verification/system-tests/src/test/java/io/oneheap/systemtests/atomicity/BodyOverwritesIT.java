@@ -107,6 +107,26 @@ class BodyOverwritesIT {
           it.sorted.put("ann", 0);
           it.sorted.replace("pat", value);
         }),
+    SKIP_LIST_AFTER_OTHER_READS_UNDER_A_LOCK(
+        it -> it.sorted.get("pat"),
+        (it, value) -> {
+          synchronized (it.west) {
+            boolean isAlone = it.sorted.get("ann") == null && it.sorted.size() == 1;
+            it.sorted.put("pat", isAlone && it.sorted.containsKey("pat") ? value : 0);
+          }
+        }),
+    SKIP_LIST_AFTER_A_SECOND_READ_UNDER_A_LOCK_THAT_IS_LEFT(
+        it -> it.sorted.get("pat"),
+        (it, value) -> {
+          int limit;
+          synchronized (it.west) {
+            limit = it.sorted.get("pat") + 10;
+          }
+          it.sorted.put("pat", Math.min(value, limit));
+        }),
+    COPY_ON_WRITE_LIST_AFTER_A_SECOND_READ_UNDER_NO_FURTHER_LOCK(
+        it -> it.listed.get(0),
+        (it, value) -> it.listed.set(0, Math.min(value, it.listed.get(0) + 10))),
     COPY_ON_WRITE_LIST(it -> it.listed.get(0), (it, value) -> it.listed.set(0, value)),
     NUMBER(it -> it.number.get(), (it, value) -> it.number.set(value)),
     REFERENCE(it -> Integer.parseInt(it.text.get()), (it, value) -> it.text.lazySet("" + value)),
@@ -211,7 +231,16 @@ class BodyOverwritesIT {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"PUT", "NEW_KEY", "NUMBER", "REFERENCE", "VOLATILE"})
+  @EnumSource(
+      names = {
+        "PUT",
+        "NEW_KEY",
+        "SKIP_LIST",
+        "COPY_ON_WRITE_LIST",
+        "NUMBER",
+        "REFERENCE",
+        "VOLATILE"
+      })
   void aBodyMayLookFirstAndReadAgainUnderALock(Plain kind) {
     for (Inner inner : Inner.values()) {
       String name = UUID.randomUUID().toString();

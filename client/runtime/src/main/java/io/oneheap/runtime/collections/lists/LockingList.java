@@ -86,7 +86,11 @@ public final class LockingList<E extends @Nullable Object> extends OneMomentList
 
   @Override
   public E get(int index) {
-    return now().get(index);
+    Slots version = contents().readGuarded();
+    List<E> now = directed(range.elementsOf(version));
+    E element = now.get(index);
+    range.gotInBody(version, backwards ? now.size() - 1 - index : index);
+    return element;
   }
 
   public E getFirst() {

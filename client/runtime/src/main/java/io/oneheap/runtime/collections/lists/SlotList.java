@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.Spliterator;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -83,11 +84,18 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
 
   /** Precedes a copy-on-write list's {@link #set}. */
   void beforeSetInBody(int index) {
-    int slot = offset() + index;
     BodyOverwrites.beforeOverwrite(
-        contents.handle(),
-        version -> index >= 0 && slot < version.length() ? contents.stored(version, slot) : null,
-        contents.name());
+        contents.handle(), offset() + index, storedAt(index), contents.name());
+  }
+
+  /** Follows a copy-on-write list's {@link #get}. */
+  void gotInBody(Slots version, int index) {
+    BodyOverwrites.gotEntry(contents.handle(), version, offset() + index, storedAt(index));
+  }
+
+  private Function<Slots, @Nullable Object> storedAt(int index) {
+    int slot = offset() + index;
+    return version -> index >= 0 && slot < version.length() ? contents.stored(version, slot) : null;
   }
 
   @Override

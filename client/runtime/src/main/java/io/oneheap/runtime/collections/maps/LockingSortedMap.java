@@ -97,12 +97,24 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public @Nullable V get(Object key) {
+    Slots version = version();
+    V value = range.at(version).get(requireNonNull(key));
+    BodyOverwrites.gotEntry(contents().handle(), version, key, storedAt(key));
+    return value;
+  }
+
+  /** A {@link #get} whose value the program may not be given. */
+  private @Nullable V look(Object key) {
     return now().get(requireNonNull(key));
+  }
+
+  private Function<Slots, @Nullable Object> storedAt(Object key) {
+    return version -> range.at(version).storedValue(key);
   }
 
   @Override
   public boolean containsKey(Object key) {
-    return get(key) != null;
+    return look(key) != null;
   }
 
   @Override
@@ -160,8 +172,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
   /** Precedes a write that ignores a key's value, under the lock. Returns the key. */
   private <T> T overwritten(T key) {
     requireNonNull(key);
-    BodyOverwrites.beforeOverwrite(
-        contents().handle(), version -> range.at(version).storedValue(key), contents().name());
+    BodyOverwrites.beforeOverwrite(contents().handle(), key, storedAt(key), contents().name());
     return key;
   }
 
@@ -180,7 +191,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
         && defers(key, () -> range.putIfAbsent(key, value), key, value)) {
       return null;
     }
-    V present = get(key);
+    V present = look(key);
     return present != null
         ? present
         : this.<@Nullable V>change(() -> range.putIfAbsent(key, value));
@@ -510,7 +521,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
       public boolean contains(@Nullable Object other) {
         return other instanceof Entry<?, ?> entry
             && entry.getValue() != null
-            && entry.getValue().equals(get(entry.getKey()));
+            && entry.getValue().equals(look(entry.getKey()));
       }
 
       @Override
