@@ -9,6 +9,81 @@ a table. Each cell shows every run. OneHeap forces every change to disk, and no 
 [earlier-benchmarks.jsonl](earlier-benchmarks.jsonl) has every phase of "booking at a steady load" and "Closed loops at older commits".
 `benchmarks/bench/compare` at commit `866365bb` lists its columns and each run's command.
 
+## 11aad532 on one machine
+
+On AMD EPYCs with 128 GiB. A table's runs took turns for three rounds, with fresh seeds. Only Spring Session failed audits, and no request threw. One left unserved counts as 60 s.
+Bytes and CPU are for one request. [earlier-benchmarks.jsonl](earlier-benchmarks.jsonl) has each run's command and seed, under the commits `11aad532` and `034860e4`.
+
+### booking for a minute at each rate
+
+An open loop of 60 s at each rate, with 64 threads a node. OneHeap warmed up for 44 s, and Hazelcast for 25.
+`034860e4` was the last release.
+
+| Run | Offered | Requests a second | p50, ms | p99, ms | p99.9, ms | Bytes | Server CPU, µs | Node CPU, µs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `booking` | 75,000 | 74,982 / 74,996 / 74,995 | 7.5 / 2.2 / 2.3 | 933.9 / 11.6 / 9.5 | 1,147 / 27 / 23 | 1,297 / 1,296 / 1,300 | 44 / 46 / 47 | 129 / 122 / 123 |
+|  | 100,000 | 99,990 / 99,993 / 99,993 | 57.1 / 2.6 / 2.8 | 2,023.4 / 13.2 / 13.4 | 2,130 / 22 / 23 | 1,278 / 1,281 / 1,281 | 37 / 36 / 35 | 102 / 101 / 103 |
+| `booking` at `034860e4` | 100,000 | 89,579 / 99,991 / 99,986 | 3,227.7 / 3.6 / 3.4 | 60,031.0 / 19.6 / 25.9 | 60,031 / 39 / 54 | 1,282 / 1,281 / 1,279 | 32 / 29 / 29 | 91 / 104 / 102 |
+| `booking --peer hazelcast-processors-cached` | 100,000 | 99,994 / 99,994 / 99,993 | 1.6 / 1.2 / 1.1 | 12.2 / 10.6 / 7.1 | 80 / 73 / 64 | 1,415 / 1,420 / 1,422 | 57 / 59 / 59 | 98 / 95 / 95 |
+
+![Each run's p99 against offered load](latency-against-load-11aad532.svg)
+
+- **By the median p99, no product was within 10 ms.** At 100,000 a second OneHeap's is 13.4 ms, Hazelcast's 10.6 and the release's 25.9.
+- The servers take a quarter more CPU than the release's. The release skipped the minute at 75,000, so it was less warm.
+- **In the first round the host was busy, and OneHeap suffered far more than Hazelcast.** The release left 531,686 requests unserved.
+  The processors waited 133 / 9 / 0 s for their host in the release's runs, and 175 / 6 / 1 s in the other two together.
+
+### Short runs
+
+These three tables shared a machine, whose processors waited 261 / 2 / 7 s for their host. The nodes were still compiling, most of all in `shop`'s closed loop.
+[Another page](shop-ahead-of-hazelcast.md) compares them with an earlier commit.
+
+`booking`, with 64 threads a node, for 7 s after 40 s of warm-up:
+
+| Run | Offered | Requests a second | p50, ms | p99, ms | Server CPU, µs | Node CPU, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| `booking` | 100,000 | 75,271 / 99,938 / 99,950 | 1,343.5 / 3.0 / 2.6 | 60,031.0 / 20.2 / 16.8 | 42 / 35 / 36 | 96 / 107 / 102 |
+|  | closed loop | 83,336 / 162,739 / 178,016 | 6.2 / 3.1 / 3.0 | 19.8 / 12.2 / 10.0 | 35 / 25 / 21 | 89 / 65 / 57 |
+
+`shop`, with 32 threads a node, for 6 s after 36 s:
+
+| Run | Offered | Requests a second | p50, ms | p99, ms | Server CPU, µs | Node CPU, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| `shop` | 10,000 | 9,996 / 9,997 / 9,995 | 1.9 / 1.4 / 2.0 | 12.0 / 6.5 / 9.7 | 312 / 293 / 306 | 479 / 368 / 480 |
+|  | closed loop | 35,206 / 44,551 / 37,866 | 4.5 / 3.2 / 3.9 | 62.5 / 50.7 / 63.7 | 111 / 83 / 99 | 304 / 248 / 294 |
+| `shop --peer hazelcast-locks-cached` | 10,000 | 9,991 / 9,989 / 9,989 | 2.6 / 2.2 / 2.4 | 23.8 / 17.7 / 36.4 | 502 / 496 / 493 | 556 / 533 / 547 |
+|  | closed loop | 26,800 / 27,714 / 26,904 | 3.7 / 3.5 / 3.7 | 307.2 / 329.7 / 340.0 | 217 / 211 / 220 | 285 / 280 / 298 |
+
+One hot lock that must move, in closed loops of 4 s after 20 s:
+
+| Run | Threads | Requests a second | Hand-offs a second | p99, ms |
+| --- | --- | --- | --- | --- |
+| `hot --in-place 100` | 25 | 10,142 / 8,676 / 8,987 | 410 / 353 / 364 | 39.4 / 47.6 / 43.3 |
+|  | 1 | 1,737 / 1,658 / 1,335 | 1,739 / 1,660 / 1,337 | 12.9 / 12.5 / 13.3 |
+| `hot --peer valkey-locks-cached` | 25 | 6,876 / 6,250 / 5,859 | 0 | 173.1 / 179.2 / 189.4 |
+
+### Targets at 11aad532
+
+| What | Target | Median | Verdict |
+|---|---|---|---|
+| `booking` within a p99 of 10 ms | Twice Hazelcast | 11.6 ms at 75,000 a second; Hazelcast 10.6 ms at 100,000 | Missed |
+| One stripe, in a closed loop | 300,000 a second | 162,739; more than 8 nodes were not run | Missed |
+| The same with 200 connections and TLS | 250,000 | | Not run |
+| A change's median at 140,000 a second | 2 ms | 2.8 ms for all requests at 100,000 | Not run; missed by that figure |
+| `shop` within 10 ms | 60% of `booking`'s rate | 9.7 ms at 10,000 a second, the only rate run. Its closed loop is 23% of `booking`'s | Not shown; missed in a closed loop |
+| `shop` | Twice the best peer with locks | 1.4 times Hazelcast; Valkey was not run | Missed |
+| `web` | Twice the best peer, at a lower p99 | [14,925, p99 65 ms](shop-ahead-of-hazelcast.md#web-and-hot-locks); Spring Session on Valkey 15,212, 35 ms | Missed |
+| A lock that must move | 20,000 a second, and twice Valkey | 8,987, and 1.4 times | Missed |
+| Its p99 | Under 50 ms | 43 ms | Met |
+| The same with one thread a node | 1,800 hand-offs a second | 1,660; [elsewhere](shop-ahead-of-hazelcast.md#web-and-hot-locks) 1,471 | Missed |
+| `hot`, shipped | Twice Hazelcast | [126,020](shop-ahead-of-hazelcast.md#web-and-hot-locks), 1.3 times | Missed |
+| `holds` | 10,000 a second | [At `225d71cc`](early-hand-offs-and-known-grants.md), 13,413 while no expiry falls due | Not run; met then |
+| Four stripes on the same cores | 80% of one stripe's rate | [At `91740197`](#against-the-baseline-and-on-four-stripes), 59% | Not run; missed then |
+| Virtual threads on JDK 25 | The rate of platform threads | | Not run |
+| `roaming` | Twice the best peer with locks | | Not run; [missed earlier](#roaming) |
+| `spill` | Within 5 points of the best fixed choice, and inside its cap | | Not run; [missed earlier](#spill) |
+| Woven code on unshared objects | Within 5% | | Not run |
+
 ## 91740197 on one machine
 
 On AMD EPYCs. A table's runs took turns for three rounds, with fresh seeds. Every audit passed, and no request threw.

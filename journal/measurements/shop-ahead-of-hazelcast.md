@@ -7,7 +7,7 @@ By medians, the closed loop of `shop` is 1.2 times as fast, and its p99 fell fro
 
 ## Method
 
-One machine with 32 AMD EPYC cores ran `benchmarks/bench/compare` for the tables `closed`, `shop` and `hot` of [the manual](../../docs/reference/benchmarks.md#short-runs).
+One machine with 32 AMD EPYC cores ran `benchmarks/bench/compare` for the tables `closed`, `shop` and `hot` of [the short runs](earlier-benchmarks.md#short-runs).
 The commits took turns, three times, with fresh seeds, and 7fb22c338 went first. Each peer ran right after 11aad532's run of its workload. Every audit passed, and no request threw.
 [earlier-benchmarks.jsonl](earlier-benchmarks.jsonl) has the commands and seeds of 7fb22c338.
 
@@ -51,14 +51,14 @@ A row of OneHeap with no commit is of 11aad532.
 
 ## The headline
 
-[The runs of 60 s](../../docs/reference/benchmarks.md#booking-at-a-steady-load) had a machine of their own. They are of bf188757, whose product code is that of 11aad532.
+[The runs of 60 s](earlier-benchmarks.md#booking-for-a-minute-at-each-rate) had a machine of their own. They are of bf188757, whose product code is that of 11aad532.
 In the quiet rounds the p99 at 75,000 a second was 11.6 and 9.5 ms, where [91740197](earlier-benchmarks.md#booking-for-60-s) had 7.5 and 5.5 on another machine. The release was not run at that rate.
 
 ## `web` and hot locks
 
 A third machine of the same kind ran c3332782, whose product code is that of 11aad532. It took three rounds of these closed loops, in this order.
 The host withheld the processors for 2.7 / 1.2 / 1.5 s. No request threw, and every audit passed but Spring Session's, which lost updates in each round.
-[benchmarks.jsonl](../../docs/reference/benchmarks.jsonl) has the seeds, in the tables `single`, `web` and `shipped`.
+[earlier-benchmarks.jsonl](earlier-benchmarks.jsonl) has the seeds, in the tables `single`, `web` and `shipped`.
 
 | Run | Requests a second | p99, ms | Longest, ms | Server CPU, µs | Node CPU, µs | Compiling |
 | --- | --- | --- | --- | --- | --- | --- |
