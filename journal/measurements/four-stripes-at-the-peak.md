@@ -23,7 +23,7 @@ The machines were borrowed once, for 28 minutes and 142 core-hours. Hosts withhe
 | `day`, 8 stripes of 6 GiB, two servers a machine | a506b0a1 | 80 s each: 100,000, six of 137,000, a closed loop | Passed |
 | `hot`, 8 stripes | a506b0a1 | 10 s each: a closed loop, 500,000, 40,000 | Passed |
 
-[The manual](../../docs/reference/benchmarks.md#figures-on-many-machines) has the tables of the last two. The released code was not run on these machines, so the comparisons below are between different sets of machines.
+[Another page](many-machines-at-a506b0a1.md) has the tables of the last two. The released code was not run on these machines, so the comparisons below are between different sets of machines.
 
 ## The answers
 
