@@ -74,7 +74,7 @@ final class VisitLocks {
   /** A snapshot and a delegated method may take no new lock, so a second strand holds that. */
   private static Strand holderFor(Visit visit, List<Handle> locks) {
     Strand own = visit.strand;
-    if (own.mayTakeAnyLock() || (own.shipped == null && own.holds(locks.get(0)))) {
+    if (own.mayTakeAnyLock() || (own.shippedBody() == null && own.holds(locks.get(0)))) {
       return own;
     }
     for (Visit each = visit.outer; each != null; each = each.outer) {

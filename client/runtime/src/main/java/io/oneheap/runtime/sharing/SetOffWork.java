@@ -55,10 +55,7 @@ public final class SetOffWork {
   /** Precedes a filter's passing on of its request. The web framework knows what then runs. */
   public static void passingOn() {
     if (isDue()) {
-      Strand strand = Shared.node().strand();
-      strand.admission.notePassingOn();
-      strand.expose();
-      strand.noteWorkSetOffInSections();
+      Shared.node().strand().notePassingOn();
     }
   }
 
