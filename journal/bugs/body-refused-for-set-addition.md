@@ -1,0 +1,7 @@
+# An atomic body is refused for a write that rests on no value (open)
+
+- **Found** by an independent, model-run test of the clients, on real processes.
+- **Showed:** a body asked a concurrent set for its elements, another thread added one, and the body's `addAll` threw `BatchRefusedException`. So did a `put` in a `heap.cache` after its `size`. Both worked in 0.3.0, and `add` still does.
+- **Cause:** a set's `addAll` is its map's `putAll`, which is checked as an overwrite. A cache's walk reads each entry for its expiry, and that counts as the body's read.
+- **Not fixed yet.**
+- **Test:** the slow case of this name.
