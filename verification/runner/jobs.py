@@ -18,6 +18,8 @@ WHOLE_ON_JAVA_25 = {"atomicity", "coordination", "tasks"}
 DRIVER_OPTIONS = ["-XX:TieredStopAtLevel=1"]
 # A test runs up to a dozen JVMs, and most fail if one stalls for 3 s. See journal/decisions/one-test-queue.md.
 USUAL_CORES = 4
+# A class that is tagged "busy" keeps several JVMs under full load.
+BUSY_CORES = 8
 
 
 @dataclass(frozen=True)
@@ -54,7 +56,8 @@ def module_jobs(module: Path) -> Iterator[Job]:
         chosen = [argument for test in unit_tests for argument in select(module, test)]
         yield junit(module, "unit", unit_options(module), chosen)
     for test in sorted(module.glob("src/test/java/**/*IT.java")):
-        yield junit(module, test.stem, [], [*select(module, test), "--exclude-tag=alone"])
+        job = junit(module, test.stem, [], [*select(module, test), "--exclude-tag=alone"])
+        yield replace(job, cores=BUSY_CORES) if '@Tag("busy")' in test.read_text() else job
         if module == SYSTEM_TESTS:
             yield from variants(test)
 

@@ -50,6 +50,9 @@ final class Follower {
   /** With a new archive, a heap that has not answered for this long is taken for a mistake. */
   private static final Duration FIRST_ANSWER_LIMIT = Duration.ofSeconds(5);
 
+  /** One that has answered may be in a failover, or on a slow machine, and gets longer. */
+  private static final Duration FIRST_MOMENT_LIMIT = Duration.ofMinutes(1);
+
   /** Hears how the follower fares. */
   interface Listener {
     void added(Moment moment);
@@ -70,6 +73,7 @@ final class Follower {
 
   private long progressNanos = System.nanoTime();
   private int connections;
+  private boolean hasHeapAnswered;
 
   /** The archive's lack of room, until the copy has begun again. */
   private ArchiveException.@Nullable Full full;
@@ -108,7 +112,8 @@ final class Follower {
         full = e;
         finder = null;
       } catch (ClusterException e) {
-        if (copied.isEmpty() && sinceProgress().compareTo(FIRST_ANSWER_LIMIT) > 0) {
+        Duration limit = hasHeapAnswered ? FIRST_MOMENT_LIMIT : FIRST_ANSWER_LIMIT;
+        if (copied.isEmpty() && sinceProgress().compareTo(limit) > 0) {
           throw e;
         }
         listener.interrupted(String.valueOf(e.getMessage()));
@@ -154,7 +159,9 @@ final class Follower {
     }
     feeds.clear();
     // A new JVM's first handshakes are slow.
-    List<Server> actives = (connections == 0 ? heap.survey() : heap.survey(patience())).actives();
+    RunningHeap surveyed = connections == 0 ? heap.survey() : heap.survey(patience());
+    hasHeapAnswered |= !surveyed.servers(0).isEmpty();
+    List<Server> actives = surveyed.actives();
     long id = actives.get(0).status().heap();
     long archived = archive.latest().map(Moment::heap).orElse(id);
     if (archived != id) {

@@ -2,6 +2,7 @@ package io.oneheap.systemtests.basics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.junit.jupiter.api.Assumptions.assumingThat;
 
 import com.google.gson.JsonObject;
 import io.oneheap.systemtests.harness.Program;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small runs. They check the method and the audit, and say nothing of speed. */
+@Tag("busy")
 class BenchIT {
   @TempDir Path scratch;
 
@@ -30,11 +32,13 @@ class BenchIT {
     assertThat(result.get("seatsInCarts").getAsInt()).isPositive();
     JsonObject classes = result.getAsJsonObject("classes");
     assertThat(classes.keySet()).contains("read", "change", "seat");
-    long served =
-        classes.asMap().values().stream()
-            .mapToLong(one -> one.getAsJsonObject().get("requests").getAsLong())
-            .sum();
-    assertThat(served + result.get("unserved").getAsLong()).isEqualTo(3 * 300);
+    assertThat(served(classes) + result.get("unserved").getAsLong()).isEqualTo(3 * 300);
+  }
+
+  private static long served(JsonObject classes) {
+    return classes.asMap().values().stream()
+        .mapToLong(one -> one.getAsJsonObject().get("requests").getAsLong())
+        .sum();
   }
 
   @Test
@@ -52,8 +56,11 @@ class BenchIT {
 
     assertThat(result.get("errors").getAsLong()).isZero();
     assertThat(result.get("seatsInCarts").getAsInt()).isPositive();
-    assertThat(result.getAsJsonObject("classes").keySet())
-        .contains("change", "seat", "payment", "create");
+    JsonObject classes = result.getAsJsonObject("classes");
+    assertThat(classes.keySet()).contains("change", "seat");
+    // A slow machine may serve too few for the rare kinds, which are one request in a hundred.
+    assumingThat(
+        served(classes) >= 2_000, () -> assertThat(classes.keySet()).contains("payment", "create"));
   }
 
   @Test

@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -249,12 +251,19 @@ class VirtualThreadsIT {
     runAll(QUEUE, thread -> () -> dawdle(desks[0].lock));
   }
 
+  /** Gives up once no thread has ended for 40 s, which is a hang on any machine. */
   private static void runAll(int count, IntFunction<Callable<Integer>> task) throws Exception {
     ExecutorService threads =
         (ExecutorService) Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null);
-    List<Callable<Integer>> tasks = IntStream.range(0, count).mapToObj(task).toList();
-    for (Future<Integer> each : threads.invokeAll(tasks, 40, TimeUnit.SECONDS)) {
-      each.get();
+    CompletionService<Integer> ends = new ExecutorCompletionService<>(threads);
+    IntStream.range(0, count).mapToObj(task).toList().forEach(ends::submit);
+    for (int left = count; left > 0; left--) {
+      Future<Integer> ended = ends.poll(40, TimeUnit.SECONDS);
+      if (ended == null) {
+        threads.shutdownNow();
+        throw new CancellationException(left + " threads hang");
+      }
+      ended.get();
     }
   }
 

@@ -9,10 +9,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("busy")
 class ChaosIT {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final int SERVERS = 3;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.LeaseExpiredException;
+import io.oneheap.PartlySavedException;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.junit.Pending;
@@ -151,6 +152,10 @@ class LeaseIT {
                 return section.apply(heap, name);
               } catch (LeaseExpiredException e) {
                 return false;
+              } catch (PartlySavedException e) {
+                // The cues are calls into a library, which may have set off other work.
+                assertThat(e).hasCauseInstanceOf(LeaseExpiredException.class);
+                return false;
               }
             });
     Cue.awaitFrom(first, returned, name + " written");
@@ -164,6 +169,7 @@ class LeaseIT {
         });
     first.process().freeze();
     active.thaw();
+
     long saved =
         second.call(
             heap -> {
