@@ -75,3 +75,15 @@
 - **Cost:** a large heap bears a sick active for longer: with a million grants on the stripe, 16 s at a delay of 100 ms, and a minute at 25 ms or less. One that falls silent is replaced as soon as before.
 - **Left:** a host that starves whichever server is active for over a minute still moves the role once in each such spell. The estimate of 1.25 s for a million grants is from one run at that size.
 - **Test:** `SlowActiveTest.withAMillionGrantsShortSpellsMoveNothingButALastingOneDoes`.
+
+## What a mirror's processor would do
+
+The disks can be compared under the same load, since all three write the same log. The processors cannot: a mirror does a fraction of the active's work, and its first hand-over is the only trial. Three measures were worked out on paper, and not built.
+
+| Measure | Why not |
+|---|---|
+| Blame only the lateness that falls outside the loop's own passes | A starved active under load is always in a pass, so it would never hand over |
+| Compare each server's elapsed time with its processor time | Linux seldom preempts a mirror's short passes, so a mirror looks well on the very same cores |
+| Keep what a server has learnt on trial once another leads | The role comes back to it only by another hand-over, which begins a new trial |
+
+So a host that starves whichever server is active still moves the role once in each long spell.

@@ -116,7 +116,12 @@ public final class SlowActiveDetector {
     for (Link link : links) {
       othersNanos = link.equals(mirror) ? othersNanos : Math.max(othersNanos, delayNanos(link));
     }
-    return delayNanos(mirror) >= Math.max(SLOW_NANOS, TIMES_SLOWER * othersNanos);
+    return isClearlySlower(delayNanos(mirror), othersNanos);
+  }
+
+  /** The one test of whether a server's delay is its own, given the others' for the same work. */
+  public static boolean isClearlySlower(long delayNanos, long othersNanos) {
+    return delayNanos >= Math.max(SLOW_NANOS, TIMES_SLOWER * othersNanos);
   }
 
   private static long delayNanos(Link link) {
@@ -162,14 +167,16 @@ public final class SlowActiveDetector {
     if (promptForNanos >= STEADY_NANOS) {
       workload.carried();
     }
-    // Overload would make any successor as slow.
+    // Overload would make any successor's answers as late. The mirrors write the same log, so
+    // their disks show at any load what theirs would do.
     boolean mayBlame = replaceable && !isOnTrial && !workload.isMoreThanEverCarried();
+    boolean isDiskAtFault = isClearlySlower(disk.nanos(), Math.max(mirrorsNanos, answerNanos));
     // A busy active's answers queue behind its nodes' traffic, which no mirror has.
     boolean isQueueing = !workload.isLight() && answerNanos < PLAINLY_SLOW_NANOS;
     long lateNanos = workload.isSaturated() || workload.isBulky() || isQueueing ? 0 : answerNanos;
     long delayNanos = Math.max(lateNanos, disk.nanos());
-    boolean isLate = delayNanos >= Math.max(SLOW_NANOS, TIMES_SLOWER * mirrorsNanos);
-    boolean slow = mayBlame && isLate;
+    boolean isLate = isClearlySlower(delayNanos, mirrorsNanos);
+    boolean slow = isLate && (mayBlame || (replaceable && !isOnTrial && isDiskAtFault));
     boolean lossy =
         mayBlame && workload.nodesComplain() && !workload.isSaturated() && echoLeftNanos <= 0;
     long slowNanos = delayNanos >= PLAINLY_SLOW_NANOS ? elapsedNanos : elapsedNanos / 2;

@@ -61,6 +61,9 @@ final class MirrorStream {
   private long startNanos;
   private long progressNanos;
 
+  /** How long its last force was awaited. */
+  private long lastForceNanos;
+
   /** When it last had nothing to send, or sent. */
   private long sentNanos;
 
@@ -134,9 +137,17 @@ final class MirrorStream {
     if (!isFollowed() || progress.forced() < forced || progress.forced() > sent()) {
       throw new MalformedException("it confirmed what it was not sent");
     }
+    if (progress.forced() > forced) {
+      lastForceNanos = context.timing().since(progressNanos);
+    }
     forced = progress.forced();
     good = progress.good() && reader != null;
     progressNanos = context.timing().nowNanos();
+  }
+
+  /** Returns how long the mirror takes over a force: the last one, or the one under way. */
+  long forceNanos() {
+    return Math.max(lastForceNanos, sent() > forced ? context.timing().since(progressNanos) : 0);
   }
 
   void askedForDates() {

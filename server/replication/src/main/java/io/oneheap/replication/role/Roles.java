@@ -52,6 +52,10 @@ import org.slf4j.LoggerFactory;
 public final class Roles implements Link.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(Roles.class);
   private static final long HUGE_BYTES = 1 << 20;
+  private static final int FORCES_PER_BID = 4;
+
+  /** Nobody else stands during a bid, so one slow write must not make it last. */
+  private static final long LONGEST_BID_NANOS = 4_000_000_000L;
 
   private final ReplicaStorage storage;
   private final ReplicaContext context;
@@ -180,10 +184,17 @@ public final class Roles implements Link.Handler {
       LOG.warn("{} yields view {}: {}", context.address(), identity.view(), reason);
       timing.strike();
       resign("it yielded, since " + reason);
-    } else if (candidacy != null && timing.since(candidacy.startNanos()) > timing.patienceNanos()) {
+    } else if (candidacy != null && timing.since(candidacy.startNanos()) > bidNanos()) {
       timing.strike();
       resign("its last bid got no answer in time");
     }
+  }
+
+  /** Each vote is forced first, perhaps behind other writes, so slow disks need a longer bid. */
+  private long bidNanos() {
+    long patienceNanos = context.timing().patienceNanos();
+    long forcesNanos = FORCES_PER_BID * storage.log().lastWriteNanos();
+    return Math.max(patienceNanos, Math.min(forcesNanos, LONGEST_BID_NANOS));
   }
 
   private void handOverIfSlow(Workload workload, List<Integer> ranking) {

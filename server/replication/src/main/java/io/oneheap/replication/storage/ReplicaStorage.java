@@ -24,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaStorage {
   private static final long UPKEEP_NANOS = 1_000_000_000;
 
+  /** On a slow disk, notes of the log's extent come less often, and so take a tenth of its time. */
+  private static final int WRITES_PER_NOTE = 10;
+
+  private static final long LONGEST_NOTE_GAP_NANOS = 10 * UPKEEP_NANOS;
+
   private final IdentityWriter identity;
   private final Log log;
   private final Snapshots snapshots;
@@ -302,11 +307,12 @@ public final class ReplicaStorage {
     }
   }
 
-  /** Notes each new file at once, and what is saved every second. */
+  /** Notes each new file at once, and what is saved every second. Each note delays a log write. */
   private void noteExtent() {
     long noted = identity.log().saved();
     if (context.timing().nowNanos() >= nextNoteNanos) {
-      nextNoteNanos = context.timing().nowNanos() + UPKEEP_NANOS;
+      long gapNanos = Math.min(WRITES_PER_NOTE * log.lastWriteNanos(), LONGEST_NOTE_GAP_NANOS);
+      nextNoteNanos = context.timing().nowNanos() + Math.max(UPKEEP_NANOS, gapNanos);
       noted = Math.max(noted, saved);
     }
     identity.setLog(new LogExtent(log.filesEnd(), Math.min(noted, log.forced())));

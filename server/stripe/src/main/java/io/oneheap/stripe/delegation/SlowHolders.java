@@ -60,7 +60,7 @@ final class SlowHolders {
    */
   boolean answered(NodeStream holder, long calledNanos, boolean isInCrowd, long nowNanos) {
     long stallNanos = isStriped || isInCrowd ? LONG_STALL_NANOS : STALL_NANOS;
-    Stalls stalls = nodes.computeIfAbsent(holder.number, first -> new Stalls());
+    Stalls stalls = stallsOf(holder);
     if (nowNanos - Math.max(calledNanos, stalls.lastAnswerNanos) >= stallNanos) {
       stalls.count = nowNanos - stalls.lastEndNanos > PERIOD_NANOS ? 0 : stalls.count;
       stalls.callsInLast = 0;
@@ -82,7 +82,14 @@ final class SlowHolders {
 
   /** Follows a grant. The calls that have waited for that were not kept by a pause. */
   void hasWaitedForLock(NodeStream holder, long nowNanos) {
-    nodes.computeIfAbsent(holder.number, first -> new Stalls()).lastAnswerNanos = nowNanos;
+    stallsOf(holder).lastAnswerNanos = nowNanos;
+  }
+
+  /** A lock can be granted over a connection that has ended, and nothing is kept for that. */
+  private Stalls stallsOf(NodeStream holder) {
+    return holder.isClosed()
+        ? new Stalls()
+        : nodes.computeIfAbsent(holder.number, first -> new Stalls());
   }
 
   /** If all nodes pause, calling each slow in turn would leave every hot lock to the last. */

@@ -32,13 +32,11 @@ class LeasesTest {
   @Test
   void aRenewalIsAnsweredOnlyOnceALaterRecordIsSaved() {
     stripe.holdDisks();
-    a.say(s -> s.renew(1));
-    a.say(s -> s.renew(2));
-    a.say(s -> s.renew(3));
+    IntStream.rangeClosed(1, 100).forEach(sentAt -> a.say(s -> s.renew(sentAt)));
     assertThat(a.renewals).isEmpty();
 
     stripe.releaseDisks();
-    assertThat(a.renewals).containsExactly(1L, 3L);
+    assertThat(a.renewals).as("a bounded number, and the last").hasSize(13).endsWith(12L, 100L);
   }
 
   @Test

@@ -3,9 +3,12 @@ package io.oneheap.simulator.replication;
 import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
 import io.oneheap.simulator.world.FakeProcess.Death;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +25,7 @@ class SlowActiveTest extends Story {
   }
 
   private long batchesPerSecond;
-  private long batches;
+  private final Map<ToyServer, Long> batches = new HashMap<>();
 
   @ParameterizedTest
   @EnumSource
@@ -187,8 +190,19 @@ class SlowActiveTest extends Story {
     assertViewLasts(30 * SECOND);
   }
 
+  @Test
+  void aSuccessorWithASlowDiskHandsOverThoughItHasNeverCarriedTheLoad() {
+    offerBatches(20_000);
+    int slow = stripe.servers.indexOf(b);
+    a.process().after(0, () -> a.replica().handOver(index -> index == slow));
+    inflict(Fault.DISK, b);
+    await(b::isActive);
+
+    assertThat(awaitSuccessorOf(b)).isLessThan(3 * SECOND);
+  }
+
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EXCLUDE, names = "DISK")
   void anActiveThatIsSlowUnderMoreLoadThanItHasEverCarriedStays(Fault fault) {
     offerBatches(20_000);
     assertViewLasts(8 * SECOND);
@@ -240,9 +254,14 @@ class SlowActiveTest extends Story {
   }
 
   private void countBatches() {
-    batches += batchesPerSecond / 100;
-    a.replica().workload().count(batches, 0);
+    stripe.servers.stream()
+        .filter(ToyServer::isActive)
+        .forEach(server -> server.replica().workload().count(countedBy(server), 0));
     world.after(SECOND / 100, this::countBatches);
+  }
+
+  private long countedBy(ToyServer server) {
+    return batches.merge(server, batchesPerSecond / 100, Long::sum);
   }
 
   @Test
