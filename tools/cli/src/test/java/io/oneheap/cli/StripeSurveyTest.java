@@ -1,6 +1,7 @@
 package io.oneheap.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.protocol.ThisRelease;
 import io.oneheap.protocol.net.Address;
@@ -26,11 +27,47 @@ class StripeSurveyTest {
         .hasSize(2);
   }
 
+  @Test
+  void aServerOfAnotherHeapAtAListedAddressCountsAsDown() {
+    List<Address> seeds = before.topology().all();
+    StripeList other = StripeList.founding(9, Topology.parse("a:1,x:1,y:1"));
+
+    var stripes =
+        StripeSurvey.from(
+            seeds,
+            server -> seeds.indexOf(server) == 0 ? active(server, other) : answer(server, before));
+
+    assertThat(stripes.get(0)).map(StripeSurvey.Answer::address).isEqualTo(seeds);
+    assertThat(stripes.get(0).get(0).status()).isNull();
+    assertThat(stripes.get(0).get(0).error()).contains("heap 0000000000000009");
+  }
+
+  @Test
+  void twoHeapsThatFitAlikeAreBothNamed() {
+    StripeList other = StripeList.founding(9, Topology.parse("x:1,y:1,z:1"));
+
+    assertThatThrownBy(
+            () ->
+                StripeSurvey.from(
+                    Address.parseAll("a:1,x:1"),
+                    server ->
+                        active(server, other.topology().all().contains(server) ? other : before)))
+        .hasMessageContainingAll("0000000000000007", "0000000000000009");
+  }
+
+  private static StripeSurvey.Answer active(Address server, StripeList list) {
+    return answer(server, list, "active");
+  }
+
   private static StripeSurvey.Answer answer(Address server, StripeList list) {
+    return answer(server, list, "mirror");
+  }
+
+  private static StripeSurvey.Answer answer(Address server, StripeList list, String role) {
     int index = list.topology().all().indexOf(server);
     ServerStatus status =
         new ServerStatus(
-            "mirror",
+            role,
             ThisRelease.RELEASE,
             1,
             1,

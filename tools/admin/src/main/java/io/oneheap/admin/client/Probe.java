@@ -37,7 +37,7 @@ public enum Probe {
         List<Address> servers = new ArrayList<>(status.servers());
         servers.replaceAll(stripe.route());
         servers.set(status.self(), stripe.server());
-        return safeToStop(servers, status.self(), stripe.security());
+        return safeToStop(servers, status, stripe.security());
       }
       return new Verdict(this == LIVE || status.isInStep(), "The server is " + part(status) + ".");
     } catch (IOException e) {
@@ -49,7 +49,8 @@ public enum Probe {
     return new Verdict(false, "The server does not answer: " + cause.getMessage());
   }
 
-  private static Verdict safeToStop(List<Address> servers, int self, Security security) {
+  private static Verdict safeToStop(List<Address> servers, ServerStatus own, Security security) {
+    int self = own.self();
     if (servers.size() == 1) {
       return new Verdict(false, "The server has no mirror.");
     }
@@ -59,6 +60,9 @@ public enum Probe {
       if (i != self && other.filter(ServerStatus::isInStep).isEmpty()) {
         String state = other.map(status -> "is " + part(status)).orElse("does not answer");
         return new Verdict(false, "Server " + servers.get(i) + " " + state + ".");
+      }
+      if (own.heap() != 0 && other.filter(status -> status.heap() != own.heap()).isPresent()) {
+        return new Verdict(false, "Server " + servers.get(i) + " holds another heap.");
       }
       if (i != self && all.get(i).filter(Probe::hasRoom).isEmpty()) {
         return new Verdict(false, "The disk of server " + servers.get(i) + " is full or unusable.");

@@ -8,6 +8,7 @@ import io.oneheap.admin.client.StripeServers;
 import io.oneheap.admin.inspect.Browser;
 import io.oneheap.admin.inspect.HotLock;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.protocol.operator.Durations;
 import io.oneheap.protocol.operator.ServerStatus;
@@ -50,7 +51,8 @@ final class Console {
   }
 
   static byte[] state(StripeServers heap) throws IOException {
-    Topology named = heap.own().status().topology();
+    StripeList list = heap.own().status().stripes();
+    Topology named = list.topology();
     Topology reached = named.map(heap.route());
     Security security = heap.security();
     long atMillis = Duration.ofNanos(System.nanoTime()).toMillis();
@@ -62,7 +64,7 @@ final class Console {
       Vitals active = null;
       Address address = null;
       for (int i = 0; i < named.servers(stripe).size(); i++) {
-        Vitals vitals = all.next().orElse(null);
+        Vitals vitals = all.next().filter(one -> !servesAnother(one.status(), list)).orElse(null);
         rows.add(
             new Row(
                 stripe,
@@ -83,6 +85,11 @@ final class Console {
     List<Vitals> serving = actives.stream().flatMap(Stream::ofNullable).toList();
     List<HotLock> hotLocks = hotLocks(serving, new Actives(addresses, security, LIMIT));
     return JSON.toJson(new State(atMillis, rows, actives, bounds, hotLocks)).getBytes(UTF_8);
+  }
+
+  /** A lost server's address may have gone to another heap. */
+  private static boolean servesAnother(ServerStatus server, StripeList list) {
+    return list.isKnown() && server.isInStep() && server.stripes().heap() != list.heap();
   }
 
   /**

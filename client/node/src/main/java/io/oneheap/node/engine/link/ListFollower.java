@@ -2,6 +2,7 @@ package io.oneheap.node.engine.link;
 
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Seeds;
 import io.oneheap.protocol.net.StripeList;
 import java.util.HashSet;
 import java.util.List;
@@ -19,13 +20,33 @@ import org.jspecify.annotations.Nullable;
  */
 final class ListFollower {
   private final Memberships memberships;
+  private final Seeds seeds;
+  private boolean hasTriedSeeds;
   private @Nullable StripeList list;
 
   /** The id of the first stripe that this node checked in with, or 0. That fixes its heap. */
   private long firstStripeId;
 
-  ListFollower(Memberships memberships) {
+  ListFollower(Memberships memberships, List<Address> seeds) {
     this.memberships = memberships;
+    this.seeds = new Seeds(seeds);
+  }
+
+  /** See {@link Memberships#holdsBack}. */
+  boolean holdsBack(Membership from, Role role, Runnable again) {
+    Address server = from.link.noteRole();
+    StripeList heard = role.stripes();
+    if (firstStripeId != 0 || !heard.isKnown()) {
+      return false;
+    }
+    seeds.heard(server, heard);
+    hasTriedSeeds |= !memberships.get(0).link.awaitsAnyOf(seeds.addresses());
+    Optional<String> doubt =
+        hasTriedSeeds || seeds.bearOut(heard)
+            ? seeds.objectionTo(heard)
+            : Optional.of("answers, but the other servers have yet to say which heap they hold");
+    doubt.ifPresent(state -> from.link.holdBack(state, again));
+    return doubt.isPresent();
   }
 
   /** See {@link Memberships#onRole}. */

@@ -70,6 +70,12 @@ final class ServerConnection implements Connection.Listener {
   /** What the server last said of itself on this connection. */
   @Nullable Role role;
 
+  /** Whether this server has said what it is, or has had its chance to. */
+  boolean wasTried;
+
+  /** Hears again what the server has said of itself, if the node could not yet act on that. */
+  @Nullable Runnable heldBack;
+
   /** The largest batch that this server last said it has memory for. */
   long batchBytes = Role.ANY_BATCH;
 
@@ -200,6 +206,8 @@ final class ServerConnection implements Connection.Listener {
       connection = null;
       out = null;
       role = null;
+      heldBack = null;
+      wasTried = true;
       isCheckingIn = false;
       lastReads = 0;
       dialAtNanos = now() + random.nextLong(retryNanos);
