@@ -215,7 +215,7 @@ public final class Archive implements Closeable {
   Moment readChapter(long number, Consumer<Moment> to) throws IOException {
     ArchiveFile file = ArchiveFile.chapter(number);
     InputStream in = stream(file, 0);
-    long bytes = number == head.lastChapter() ? head.lastBytes() : channel(file).size();
+    long bytes = head.bytesOf(number).orElse(channel(file).size());
     for (long offset = 0; ; ) {
       Moment moment = Moment.read(in);
       if (moment == null) {

@@ -305,6 +305,44 @@ class ArchiveTest {
     assertThat(verify()).hasSize(1);
   }
 
+  @Test
+  void anOlderChapterThatIsCutBetweenTwoMomentsIsReported() throws IOException {
+    Path chapter = directory.resolve("chapter-%016x".formatted(1));
+    int oneMoment = (int) Files.size(chapter);
+    for (int later = 0; later < 2; later++) {
+      save(0, "new " + later);
+      follower.add();
+      follower.copySnapshots();
+      follower.add();
+      restart(0);
+    }
+    assertThat(directory.resolve("chapter-%016x".formatted(3))).exists();
+    assertThat(verify()).hasSize(1);
+
+    Files.write(chapter, Arrays.copyOf(Files.readAllBytes(chapter), oneMoment));
+
+    assertThatThrownBy(this::verify).hasMessageContaining(chapter.toString());
+  }
+
+  @Test
+  void aHeadWithoutTheLengthsOfChaptersIsReadAndContinued() throws IOException {
+    save(0, "new");
+    follower.copySnapshots();
+    follower.add();
+    follower.close();
+    Path head = directory.resolve("head");
+    byte[] whole = Files.readAllBytes(head);
+    Files.write(head, Arrays.copyOf(whole, whole.length - Long.BYTES - Integer.BYTES));
+    assertThat(verify()).hasSize(1);
+
+    follower = new TestFollower(heap, directory, 0);
+    save(0, "newer");
+    follower.copySnapshots();
+
+    assertThat(values(follower.add())).containsExactly("newer", "old");
+    assertThat(verify()).hasSize(1);
+  }
+
   private void restart(long maxBytes) throws IOException {
     follower.close();
     follower = new TestFollower(heap, directory, maxBytes);
