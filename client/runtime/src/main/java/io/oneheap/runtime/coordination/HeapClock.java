@@ -3,8 +3,6 @@ package io.oneheap.runtime.coordination;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.oneheap.node.api.Node;
-import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.runtime.sharing.Shared;
 import java.time.Instant;
@@ -13,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The date by which shared things fall due, in nanoseconds since 1970. It is this machine's, held
  * close to that of the first stripe's active. If that has jumped, the stripe's count of elapsed
- * time takes its place. So no wrong clock makes everything due. The node must have read from that
- * stripe. Thread-safe. Not for programs.
+ * time takes its place. So no wrong clock makes everything due. Thread-safe. Not for programs.
  */
 public final class HeapClock {
   /**
@@ -42,8 +39,7 @@ public final class HeapClock {
   }
 
   public static ActiveClock active() {
-    Node node = Shared.node();
-    return node.activeClock(node.handle(Ids.TYPE_TABLE));
+    return Shared.node().clock.read();
   }
 
   /** Returns how far the date has jumped between two readings, or 0 if it has only drifted. */

@@ -51,7 +51,7 @@ class WrongServerClockIT {
     Board soon = Board.of(heap, "soon");
     Board later = Board.of(heap, "later");
     heap.executor("jobs").schedule(new Mark(soon, 1), 1, SECONDS).get();
-    assertThat(((FrameworkHooks) heap).serverClock(later).wallMillis() - System.currentTimeMillis())
+    assertThat(((FrameworkHooks) heap).serverClock().wallMillis() - System.currentTimeMillis())
         .isGreaterThan(MINUTES.toMillis(50));
     assertThat(later.future.getDelay(MINUTES)).isBetween(20L, 30L);
     assertThat(later.marks()).isEmpty();
