@@ -27,7 +27,6 @@
       <groupId>io.oneheap</groupId>
       <artifactId>oneheap-server</artifactId>
       <version>${project.version}</version>
-      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>org.bouncycastle</groupId>

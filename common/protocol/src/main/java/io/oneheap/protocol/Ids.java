@@ -62,6 +62,11 @@ public final class Ids {
     return stripe * SERIALS_PER_COUNTER + WELL_KNOWN_SERIALS;
   }
 
+  /** Returns the stripe from whose counter a {@linkplain #isMortal mortal} object has its id. */
+  public static int counterOf(long id) {
+    return (int) ((serial(id) - WELL_KNOWN_SERIALS) / SERIALS_PER_COUNTER);
+  }
+
   /**
    * Returns the id of the bucket for a hash of a map and a key. Every bucket exists without being
    * created, and an empty one takes no room. Each {@linkplain BucketLayout entry} names its map and

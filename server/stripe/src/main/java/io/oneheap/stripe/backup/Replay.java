@@ -67,7 +67,7 @@ public final class Replay {
     backup.finish(moment.heap(), moment.begun());
   }
 
-  private static SavedState emptyState(ObjectStore store, long stripeId) {
+  static SavedState emptyState(ObjectStore store, long stripeId) {
     store.clear();
     LongPredicate owns = id -> StripeId.ownsAtFirst(stripeId, Ids.partition(id));
     return new SavedState(store, owns, new Counters(), WORKING_BYTES);
