@@ -85,7 +85,8 @@ spec:
                   - -c
                   - |
                     until oneheap probe safe-to-stop "$OWN_HOST:7800"; do
-                      oneheap probe ready "$OWN_HOST:7800" || exit 0
+                      # Only a real "No" ends the wait, and not a probe that could not run.
+                      if [[ $(oneheap probe ready "$OWN_HOST:7800") == No.* ]]; then exit 0; fi
                       sleep 1
                     done
                     oneheap switchover --from "$OWN_HOST"

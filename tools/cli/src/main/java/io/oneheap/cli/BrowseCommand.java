@@ -28,7 +28,7 @@ abstract class BrowseCommand extends LookCommand {
   static final class Roots extends BrowseCommand {
     @Override
     boolean look(Actives actives) throws IOException {
-      Contents roots = new Browser(actives).roots(limit);
+      Contents roots = actives.betweenMoves(() -> new Browser(actives).roots(limit));
       if (json) {
         showJson(Map.of("size", roots.size(), "roots", roots.entries()));
       } else if (roots.size() == 0) {
@@ -50,34 +50,41 @@ abstract class BrowseCommand extends LookCommand {
 
     @Override
     boolean look(Actives actives) throws IOException {
-      Browser browser = new Browser(actives);
+      actives.betweenMoves(() -> read(new Browser(actives))).run();
+      return true;
+    }
+
+    /** Returns what prints the answer. */
+    private Runnable read(Browser browser) throws IOException {
       long id = resolve(browser, target.object);
       if (target.hasKey()) {
         Cell cell = target.entryIn(browser, id);
         if (!cell.isMember() && cell.value() instanceof Ref value) {
           id = value.id();
         } else {
-          showEntry(browser, cell);
-          return true;
+          Object key = browser.showKey(cell);
+          Entry entry = new Entry(key, cell.isMember() ? key : browser.showValue(cell));
+          return () -> showEntry(entry);
         }
       }
       Contents contents = browser.object(id, limit).orElseThrow(target::missing);
+      return () -> showObject(contents);
+    }
+
+    private void showObject(Contents contents) {
       if (json) {
         showJson(contents);
       } else {
         show("%s %s", contents.type(), contents.id());
         describe(contents, "  ");
       }
-      return true;
     }
 
-    private void showEntry(Browser browser, Cell cell) throws IOException {
-      Object key = browser.showKey(cell);
-      Object value = cell.isMember() ? key : browser.showValue(cell);
+    private void showEntry(Entry entry) {
       if (json) {
-        showJson(new Entry(key, value));
+        showJson(entry);
       } else {
-        show("%s", Texts.of(value));
+        show("%s", Texts.of(entry.value()));
       }
     }
   }

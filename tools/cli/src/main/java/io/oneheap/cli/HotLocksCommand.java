@@ -26,10 +26,16 @@ final class HotLocksCommand extends LookCommand {
     for (int stripe : actives.serving()) {
       vitals.add(actives.ask(stripe, Request.vitals()));
     }
-    Browser browser = new Browser(actives);
     List<HotLock> locks =
-        HotLock.of(
-            vitals, browser, askNodes(actives, false).all(), new LockLabels(actives, browser));
+        actives.betweenMoves(
+            () -> {
+              Browser browser = new Browser(actives);
+              return HotLock.of(
+                  vitals,
+                  browser,
+                  askNodes(actives, false).all(),
+                  new LockLabels(actives, browser));
+            });
     if (json) {
       showJson(Map.of("locks", locks));
     } else if (locks.isEmpty()) {

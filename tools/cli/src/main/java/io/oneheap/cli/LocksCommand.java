@@ -69,8 +69,7 @@ final class LocksCommand extends LookCommand implements IExitCodeGenerator {
     require(limit >= 0, "--limit must not be negative.");
   }
 
-  @Override
-  boolean look(Actives actives) throws IOException {
+  private Report read(Actives actives) throws IOException {
     Browser browser = new Browser(actives);
     LockSurvey survey = new LockSurvey(actives, browser, askNodes(actives, true));
     List<Long> ids = choose(browser, survey);
@@ -78,8 +77,12 @@ final class LocksCommand extends LookCommand implements IExitCodeGenerator {
     for (long id : ids.subList(0, Math.min(limit, ids.size()))) {
       locks.add(survey.state(id));
     }
-    Report report =
-        new Report(locks, ids.size() - locks.size(), survey.deadlocks(), survey.unseen());
+    return new Report(locks, ids.size() - locks.size(), survey.deadlocks(), survey.unseen());
+  }
+
+  @Override
+  boolean look(Actives actives) throws IOException {
+    Report report = actives.betweenMoves(() -> read(actives));
     deadlocked = !report.deadlocks().isEmpty();
     if (json) {
       showJson(report);

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -140,25 +141,36 @@ abstract class MendCommand extends LookCommand {
     require(isConfirmed || !json, "--json cannot ask, so it needs --yes.");
   }
 
+  /** A change, and all that is shown with it. */
+  private record Proposal(
+      Change change, List<Long> locks, String lockText, String place, @Nullable Object present) {}
+
+  private Proposal propose(Browser browser) throws IOException {
+    Change change = plan(browser, resolve(browser, target.object));
+    List<Long> locks = locksFor(browser, change.cell());
+    String lockText =
+        lockName != null
+            ? "named " + Texts.of(lockName)
+            : Browser.text(locks.get(0)) + " of " + browser.owner(locks.get(0));
+    return new Proposal(
+        change, locks, lockText, placeOf(browser, change), browser.showValue(change.cell()));
+  }
+
   @Override
   final boolean look(Actives actives) throws IOException {
     Mender mender = new Mender(cluster.servers(), cluster.security(Party.APPLICATION), author());
-    Browser browser = new Browser(actives);
-    Change change = plan(browser, resolve(browser, target.object));
-    List<Long> locks = locksFor(browser, change.cell());
-    Object present = browser.showValue(change.cell());
-    String place = placeOf(browser, change);
+    Proposal proposal = actives.betweenMoves(() -> propose(new Browser(actives)));
+    Change change = proposal.change();
+    List<Long> locks = proposal.locks();
+    Object present = proposal.present();
+    String place = proposal.place();
     String from = change.cell().isMember() ? "a member" : Texts.of(present);
     String to = change.value() == null ? "removed" : Texts.of(change.value().shown());
     if (!json) {
       show("%s, in %s", place, change.cell().type());
       show("  is      %s", from);
       show("  will be %s", to);
-      show(
-          "  under the lock %s",
-          lockName != null
-              ? "named " + Texts.of(lockName)
-              : Browser.text(locks.get(0)) + " of " + browser.owner(locks.get(0)));
+      show("  under the lock %s", proposal.lockText());
     }
     if (!isConfirmed && !saysYes()) {
       throw failure("Nothing was changed.");
@@ -180,8 +192,16 @@ abstract class MendCommand extends LookCommand {
       return lockName == null ? List.of(cell.holder()) : List.of();
     }
     long id = resolve(browser, lock);
-    if (Ids.isMortal(id) && browser.cells(id, 0).isEmpty()) {
-      throw failure("The heap has no object %s.", lock);
+    if (Ids.isMortal(id)) {
+      String type =
+          browser
+              .cells(id, 0)
+              .orElseThrow(() -> failure("The heap has no object %s.", lock))
+              .type();
+      if (type.equals(Semaphore.class.getName())) {
+        throw failure(
+            "%s is a Semaphore, and this command cannot take a permit. Nothing was changed.", lock);
+      }
     }
     return browser.locksOf(id).stream().filter(each -> each == id || !Ids.isGuard(each)).toList();
   }
@@ -197,7 +217,8 @@ abstract class MendCommand extends LookCommand {
   /** A reference is shown with its object's fields. The actives may have changed since. */
   private boolean showsStill(Cell cell, @Nullable Object shown) {
     try (Actives actives = new RunningHeap(cluster).survey().links(SERVER_LIMIT)) {
-      return Objects.equals(new Browser(actives).showValue(cell), shown);
+      return actives.betweenMoves(
+          () -> Objects.equals(new Browser(actives).showValue(cell), shown));
     } catch (IOException e) {
       throw failure("Nothing was saved. %s", String.valueOf(e.getMessage()));
     }

@@ -26,14 +26,21 @@ final class TasksCommand extends LookCommand {
 
   @Override
   boolean look(Actives actives) throws IOException {
-    Browser browser = new Browser(actives);
     String executor = name;
     if (executor == null) {
-      list(List.copyOf(TaskSurvey.executors(browser).keySet()));
+      list(
+          List.copyOf(
+              actives.betweenMoves(() -> TaskSurvey.executors(new Browser(actives))).keySet()));
       return true;
     }
     Backlog backlog =
-        TaskSurvey.of(browser, executor, TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()))
+        actives
+            .betweenMoves(
+                () ->
+                    TaskSurvey.of(
+                        new Browser(actives),
+                        executor,
+                        TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis())))
             .orElseThrow(
                 () -> failure("No executor is named \"%s\". See `oneheap tasks`.", executor));
     if (json) {

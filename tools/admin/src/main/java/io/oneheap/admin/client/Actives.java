@@ -1,9 +1,7 @@
 package io.oneheap.admin.client;
 
 import io.oneheap.protocol.Ids;
-import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.net.Address;
-import io.oneheap.protocol.operator.Holdings;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.transport.Security;
 import java.io.Closeable;
@@ -14,8 +12,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Links to the actives of a heap's stripes, each opened when it is first needed. The exceptions'
@@ -27,6 +27,11 @@ public final class Actives implements Closeable {
 
   private static final int OPEN_QUESTIONS = 32;
 
+  private static final long MOST_REPEAT_NANOS = 20_000_000_000L;
+  private static final long REPEAT_PAUSE_NANOS = 20_000_000;
+  private static final String MOVING =
+      "Objects have moved between stripes. Try again once that has ended.";
+
   private record UsedLink(OperatorLink link, long usedNanos) {}
 
   private final List<Optional<Address>> addresses;
@@ -34,7 +39,7 @@ public final class Actives implements Closeable {
   private final Duration limit;
   private final Map<Integer, UsedLink> links = new HashMap<>();
 
-  private final Map<Integer, Partitions> owned = new HashMap<>();
+  private @Nullable Placement placement;
 
   /**
    * Opens nothing yet.
@@ -97,7 +102,7 @@ public final class Actives implements Closeable {
       return 0;
     }
     for (int stripe = 0; stripe < stripes(); stripe++) {
-      if (addresses.get(stripe).isPresent() && ownedBy(stripe).hold(id)) {
+      if (placement().owns(stripe, id)) {
         return stripe;
       }
     }
@@ -108,23 +113,50 @@ public final class Actives implements Closeable {
     return absent;
   }
 
-  /** Throws unless each active still serves, and owns what it did when it was first asked. */
+  /** Throws unless each active still serves, and nothing has moved since they were first asked. */
   public void requireNoMove() throws IOException {
-    for (int stripe = 0; stripe < stripes(); stripe++) {
-      Holdings now = askInOwnTime(stripe, Request.holdings());
-      if (!now.owned().equals(ownedBy(stripe))) {
-        throw new IOException("Objects have moved between stripes. Try again once that has ended.");
-      }
+    if (hasMoved()) {
+      throw new IOException(MOVING);
     }
   }
 
-  private Partitions ownedBy(int stripe) throws IOException {
-    Partitions known = owned.get(stripe);
-    if (known == null) {
-      known = ask(stripe, Request.holdings()).owned();
-      owned.put(stripe, known);
+  /**
+   * Repeats some reading until no partition has moved meanwhile, since a stripe answers for one
+   * that has left as if it were empty. The same goes for whatever it throws. It must print nothing.
+   */
+  public <T> T betweenMoves(Reading<T> reading) throws IOException {
+    for (long start = System.nanoTime(); System.nanoTime() - start < MOST_REPEAT_NANOS; ) {
+      placement = new Placement(this);
+      try {
+        T result = reading.run();
+        if (!hasMoved()) {
+          return result;
+        }
+      } catch (IOException | RuntimeException e) {
+        if (!hasMoved()) {
+          throw e;
+        }
+      }
+      LockSupport.parkNanos(REPEAT_PAUSE_NANOS);
     }
-    return known;
+    throw new IOException(MOVING);
+  }
+
+  /** Something that reads the heap. */
+  @FunctionalInterface
+  public interface Reading<T> {
+    T run() throws IOException;
+  }
+
+  private boolean hasMoved() throws IOException {
+    return !placement().lastsUntil(new Placement(this));
+  }
+
+  private Placement placement() throws IOException {
+    if (placement == null) {
+      placement = new Placement(this);
+    }
+    return placement;
   }
 
   public <T> T ask(int stripe, Request<T> request) throws IOException {

@@ -18,6 +18,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.ReentrantReadWriteLock.ReadLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock.WriteLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,9 @@ public final class Browser {
 
   /** An immutable value with no identity, such as an enum constant or a date. */
   public record Value(String type, List<@Nullable Object> parts) {}
+
+  /** Stands for a field that was added after its object was stored, and not assigned since. */
+  public static final Value NOT_STORED = new Value("not stored", List.of());
 
   /** A field by its name, a map's entry by its key, or an element by its place. */
   public record Entry(@Nullable Object key, @Nullable Object value) {}
@@ -56,6 +61,8 @@ public final class Browser {
   private static final int KEY_DEPTH = 2;
 
   private static final List<String> LOCK_PARTS = List.of("io.oneheap.Lock", "io.oneheap.Guard");
+  private static final List<String> LOCK_VIEWS =
+      List.of(ReadLock.class.getName(), WriteLock.class.getName());
 
   private final Actives actives;
   private final Types types;
@@ -165,11 +172,16 @@ public final class Browser {
 
   /**
    * Returns the locks that an object stands for. An explicit lock or a queue keeps its own in a
-   * part, and then that comes first. The rest are its monitor, and the guards of both.
+   * part, and then that comes first. A read or write view has that of its lock. The rest are its
+   * monitor, and the guards of both.
    */
   public List<Long> locksOf(long id) throws IOException {
     List<Long> locks = new ArrayList<>();
-    if (read(id, 1).slot(0) instanceof Ref part && LOCK_PARTS.contains(typeOf(part.id()))) {
+    Object first = read(id, 1).slot(0);
+    if (first instanceof Ref whole && LOCK_VIEWS.contains(typeOf(id))) {
+      first = read(whole.id(), 1).slot(0);
+    }
+    if (first instanceof Ref part && LOCK_PARTS.contains(typeOf(part.id()))) {
       locks.addAll(List.of(part.id(), Ids.guard(part.id())));
     }
     locks.addAll(List.of(id, Ids.guard(id)));
@@ -271,7 +283,11 @@ public final class Browser {
   }
 
   public @Nullable Object showValue(Cell cell) throws IOException {
-    return show(cell.boxed(), 1);
+    return showValue(cell, 1);
+  }
+
+  private @Nullable Object showValue(Cell cell, int depth) throws IOException {
+    return cell.isNotStored() ? NOT_STORED : show(cell.boxed(), depth);
   }
 
   /** Returns an object with the fields of all that is fewer than {@code depth} references away. */
@@ -280,7 +296,7 @@ public final class Browser {
     List<Entry> fields = new ArrayList<>();
     if (depth > 0 && !types.fields(type).isEmpty()) {
       for (Cell cell : cells(id, MAX_ENTRIES).map(Cells::first).orElse(List.of())) {
-        fields.add(new Entry(cell.key(), show(cell.boxed(), depth - 1)));
+        fields.add(new Entry(cell.key(), showValue(cell, depth - 1)));
       }
     }
     return new Reference(text(id), nameOf(type), fields);

@@ -27,6 +27,11 @@ public record Cell(
     return shape.hasKeys() && type.endsWith("Set");
   }
 
+  /** Tells whether the program reads this field's initializer, which only its class knows. */
+  boolean isNotStored() {
+    return value == null && field != null && field.isAlwaysFilled();
+  }
+
   /** Returns the class that the field or the array declares for it, or null. */
   public @Nullable String declaredType() {
     if (field != null) {

@@ -22,6 +22,8 @@ public final class Texts {
       return "'" + character + "'";
     } else if (value instanceof Reference reference) {
       return (reference.type() + " " + reference.id() + " " + ofFields(reference.fields())).strip();
+    } else if (Browser.NOT_STORED.equals(value)) {
+      return "(not stored)";
     } else if (value instanceof Value composite) {
       return composite.parts().stream()
           .map(Texts::of)
@@ -52,7 +54,7 @@ public final class Texts {
   static String briefly(@Nullable Object value) {
     if (value instanceof Reference reference) {
       return reference.fields().isEmpty() ? reference.id() : ofFields(reference.fields());
-    } else if (value instanceof Value composite) {
+    } else if (value instanceof Value composite && !Browser.NOT_STORED.equals(value)) {
       List<@Nullable Object> parts = composite.parts();
       return parts.size() == 1
           ? briefly(parts.get(0))

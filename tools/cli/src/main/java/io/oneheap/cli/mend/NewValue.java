@@ -54,10 +54,7 @@ public record NewValue(@Nullable Object shown) {
 
   /** {@code present} is the cell's value as the browser shows it. */
   public static NewValue parse(String text, Cell cell, @Nullable Object present, Browser browser) {
-    if (text.indexOf('\ufffd') >= 0) {
-      throw new Refusal("This locale has garbled the value. Run the command with LC_ALL=C.UTF-8.");
-    }
-    String type = typeOf(cell, present);
+    String type = typeOf(cell, Browser.NOT_STORED.equals(present) ? cell.boxed() : present);
     List<String> constants = browser.constantsOf(type);
     if (constants.contains(text)) {
       return new NewValue(new Value(type, List.of(text)));

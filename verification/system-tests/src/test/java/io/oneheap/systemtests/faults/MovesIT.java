@@ -4,19 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
+import io.oneheap.admin.client.Actives;
+import io.oneheap.admin.inspect.Browser;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.Program;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -68,6 +73,39 @@ class MovesIT {
                             .mapToLong(i -> Tally.of(heap, "tally" + i).read())
                             .sum()))
         .isEqualTo(counted);
+  }
+
+  @Test
+  void aMoveMisleadsNeitherACommandThatIsReadingNorTheHeapsClock() throws IOException {
+    TestNode node = cluster.node();
+    node.run(heap -> IntStream.range(0, TALLIES).forEach(i -> Tally.of(heap, "tally" + i)));
+    long timeline = node.call(MovesIT::timelineOf);
+    var addresses = cluster.actives().stream().map(one -> Optional.of(one.address())).toList();
+    AtomicBoolean hasMoved = new AtomicBoolean();
+
+    try (Actives actives =
+        new Actives(addresses, cluster.servers().security(), Duration.ofMinutes(5))) {
+      Browser.Contents roots =
+          actives.betweenMoves(
+              () -> {
+                Browser browser = new Browser(actives);
+                if (!hasMoved.getAndSet(true)) {
+                  run("move", "--partitions=0-1000", "--to=1");
+                }
+                return browser.roots(100);
+              });
+
+      assertThat(roots.entries())
+          .filteredOn(root -> String.valueOf(root.key()).startsWith("tally"))
+          .hasSize(TALLIES);
+    }
+    node.run(heap -> heap.cache("fares", Duration.ofHours(1), 10).put("York", 1));
+    assertThat(run("object", "oneheap/clock")).contains("timeline = " + timeline);
+    assertThat(cluster.node().<Long>call(MovesIT::timelineOf)).isEqualTo(timeline);
+  }
+
+  private static long timelineOf(Heap heap) {
+    return ((FrameworkHooks) heap).serverClock().timeline();
   }
 
   /** The call begins with stripe 1, and waits there while stripe 0's keys come over. */

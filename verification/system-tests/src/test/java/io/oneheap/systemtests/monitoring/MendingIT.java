@@ -19,9 +19,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -206,6 +208,53 @@ class MendingIT {
     holding.get();
     assertThat(set.finish().err()).contains("changed since it was shown");
     assertThat(a.<String>call(heap -> booking(heap, "B2").describe())).startsWith("Cy ");
+  }
+
+  @Test
+  void aViewOfAReadWriteLockStandsForThatLock_andASemaphoreIsRefused() {
+    a.run(
+        heap -> {
+          booking(heap, "B4");
+          heap.root("turnstile", () -> new Semaphore(1));
+          heap.root("reading", heap.root("both", ReentrantReadWriteLock::new)::readLock);
+          heap.root("writing", heap.root("both", ReentrantReadWriteLock::new)::writeLock);
+        });
+    String set = "set bookings --key B4 --field name --to Bo --lock ";
+    assertThat(List.of(lockShownBy(set + "reading"), lockShownBy(set + "writing")))
+        .containsOnly(lockShownBy(set + "both"));
+    assertThat(run(set + "turnstile --yes").err()).contains("cannot take a permit");
+  }
+
+  private static String lockShownBy(String command) {
+    String shown = operator.start(command.split(" ")).answer("no").finish().out();
+    return shown.lines().filter(line -> line.contains("under the lock")).findAny().orElseThrow();
+  }
+
+  @Test
+  void anArgumentThatTheLocaleHasGarbledIsRefused() {
+    String command = " ./oneheap locks --servers " + CLUSTER.servers().addresses() + " --name ";
+
+    assertThat(inShell("LC_ALL=C" + command + "$'Z\\xc3\\xbcrich'").err()).contains("garbled");
+    assertThat(inShell("LC_ALL=C.UTF-8" + command + "$'Z\\xfcrich'").err()).contains("garbled");
+    assertThat(inShell("LC_ALL=C.UTF-8" + command + "$'Z\\xef\\xbf\\xbdrich'").out())
+        .contains("No thread");
+  }
+
+  @Test
+  void aCommandLeavesOutTheOptionsOfAServerBesideIt() {
+    String taken =
+        "-Dcom.sun.management.jmxremote.port=" + CLUSTER.servers().server(0).address().port();
+
+    Outcome outcome =
+        inShell(
+            "JDK_JAVA_OPTIONS='%s -Xmx200m -Dnote=\"a b\"' JAVA_TOOL_OPTIONS=-javaagent:absent.jar ./oneheap --version"
+                .formatted(taken));
+
+    assertThat(outcome.succeeded().err()).contains("JDK_JAVA_OPTIONS: -Xmx200m -Dnote=\"a b\"");
+  }
+
+  private static Outcome inShell(String command) {
+    return Program.of(Program.ROOT, List.of("bash", "-c", command)).finish();
   }
 
   @Test
