@@ -31,3 +31,7 @@ That argument leaves out the node, which does witness every batch. And the gap i
 ## A second reading
 
 A second, model-run reading found no proof that this cannot be fixed, since garbage need not be freed soon. After a whole stripe's restart, older objects could be kept until an operator confirms the directories. That is untried.
+
+It was weighed again, and not built. Compare a stripe that restarts on its own disks, where the linking batch was never sent, with one that restarts on a copy from before that batch. They look alike until the newer disks come back, which may be at any time.
+So a rule that keeps the object in the second keeps it in the first, with no limit of time or room. After an ordinary power cut a full store would then stay full until an operator came, which breaks `freed` and `recovering` under a fault that the promises cover, to guard against one that they exclude.
+A rule that gives way when room is short, or after some time, loses the object all the same, only later.
