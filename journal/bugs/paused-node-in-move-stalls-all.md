@@ -3,7 +3,7 @@
 **Found** by an independent, model-run test of the core.
 
 **How it showed.** Two nodes added to 200 carts, each under its own lock. A third node was idle, held no lock, and was paused within its lease while one partition moved.
-The other nodes' calls then stood still for 2.0 to 2.1 s, and for 0.7 to 1.3 s more in the next try. With the pause alone or the move alone, no call took 0.5 s.
+The other nodes' calls then stood still for 2.0 to 2.6 s, and for 0.7 to 1.7 s more in the next try. With the pause alone or the move alone, no call took 0.6 s.
 At 5a1543a9f, whose manual says that a move holds calls for 200 ms at most, the longest call took 0.2 s.
 
 **Cause.** Since [the fix for hot locks in a move](move-queues-hot-locks.md), `CallGate.admits` holds every offer during a lull. That includes offers for cold locks, and for the locks of stripes that the move does not touch.
