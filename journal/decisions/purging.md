@@ -35,6 +35,28 @@ Now a dropped reference counts as rooted if its holder turns out to be.
 The first commit let every reference that a bucket dropped count as rooted, since an emptied bucket is never marked. But one of those is its map,
 so a node that kept removing entries from an unreachable map hid all of it. The map now stands for its buckets.
 
+## Outdated copies
+
+A speculation is logged before it is checked, so one on an outdated copy brought an erased value back. Only the chosen option was built.
+
+| Option | Why not, or why |
+|---|---|
+| Log a digest in place of each value that was read | The section may also have written that value somewhere |
+| The active refuses, unlogged, a speculation on a copy from before the purge | An old stamp may be the current one. Only the store can tell, so each such speculation would drain the pipeline |
+| Speculate only on copies that became outdated in the last few seconds | A timer, which a short purge beats |
+| A node retires its outdated copies when a purge has it report | Chosen. Every member reports before a purge ends, and the request already says that the stripe is in a hurry. A node that reconnects may have missed it, so it retires them too |
+
+## A removed key
+
+A concurrent map's index must never lack a key that the map has, so the key leaves the index in a later batch. Only the chosen option was built.
+
+| Option | Why not, or why |
+|---|---|
+| Both in one batch | An atomic body would keep the index's locks, which [has deadlocked](../bugs/turn-to-add-text-deadlocks.md) |
+| The index holds a digest | It finds keys by the program's `equals`, and each node hashes them again. Both need the key |
+| `purge` compares each index with its map | No server can list the maps that have one, and the command would have to join as a node |
+| A thread drops the key once the removal is saved | Chosen. A node that is killed in between leaves the key: `crash-keeps-removed-key` |
+
 ## Who drives
 
 | Option | Why not, or why |

@@ -216,6 +216,16 @@ class LoginPages {
     }
   }
 
+  @GetMapping("/collect")
+  void collect() {
+    System.gc();
+  }
+
+  @GetMapping("/storedSessions")
+  long storedSessions() {
+    return sessions.count();
+  }
+
   @GetMapping("/sessionsOf")
   int sessionsOf(String name) {
     return sessions.findByPrincipalName(name).size();

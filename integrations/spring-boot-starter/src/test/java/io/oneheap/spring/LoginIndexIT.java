@@ -3,6 +3,8 @@ package io.oneheap.spring;
 import static io.oneheap.spring.Client.location;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +43,25 @@ class LoginIndexIT extends OnTripSite {
     assertThat(location(answer)).endsWith("/");
     assertThat(user.get(b, "/unlimited/name")).isEqualTo(gate);
     assertThat(b.number("/sessionsOf?name=" + gate)).isOne();
+  }
+
+  /** No visitor comes meanwhile, whose request would make a node let go of anything. */
+  @Test
+  void aPurgeErasesTheNameOfALoginThatHasEndedOrExpired() throws IOException {
+    Client idler = new Client();
+    assertThat(logsIn(idler, b, "idler" + gate)).isTrue();
+    assertThat(logsIn(user, a, "user" + gate)).isTrue();
+    assertThat(Purge.filesWith("user" + gate, servers)).isNotEmpty();
+    user.get(a, "/invalidate");
+    long sessions = a.number("/storedSessions");
+    idler.get(b, "/timeout?seconds=1");
+    await(() -> a.number("/storedSessions") < sessions);
+
+    // A node would rest for a hundred times as long as its JVM's collector has paused it.
+    Purge.run(servers, () -> List.of(a, b).forEach(node -> node.get("/collect")));
+
+    assertThat(Purge.filesWith("user" + gate, servers)).isEmpty();
+    assertThat(Purge.filesWith("idler" + gate, servers)).isEmpty();
   }
 
   private static boolean logsIn(Client client, SiteNode node, String name) {

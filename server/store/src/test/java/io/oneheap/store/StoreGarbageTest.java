@@ -147,6 +147,27 @@ class StoreGarbageTest {
     assertThat(doubtUnmarked()).containsExactly(mortal(4));
   }
 
+  @Test
+  void norBecauseANewObjectOrMapHasDroppedIt() {
+    TestBatch batch = new TestBatch().on(ROOT).create(1, values());
+    apply(batch.on(mortal(0)).create(1, values()).on(mortal(1)).create(1, values()));
+    Set<Long> held = new TreeSet<>();
+
+    store.marking().begin(null);
+    store.marking().makeExact(held::add);
+    batch = new TestBatch().on(mortal(2)).create(1, values(new Ref(mortal(0))));
+    batch.on(mortal(3)).create(1, values());
+    apply(batch.on(Ids.bucket(1)).set(0, new Ref(mortal(3))).set(2, new Ref(mortal(1))));
+    apply(new TestBatch().on(mortal(2)).set(0, null).on(Ids.bucket(1)).set(2, "dropped"));
+    assertThat(store.marking().advance(Integer.MAX_VALUE)).isTrue();
+    store.marking().endOfRooted();
+    assertThat(store.marking().advance(Integer.MAX_VALUE)).isTrue();
+
+    assertThat(held).containsExactly(mortal(0), mortal(1));
+    assertThat(store.marking().isMarked(mortal(3))).isTrue();
+    assertThat(doubtUnmarked()).isEmpty();
+  }
+
   private void apply(TestBatch batch) {
     assertThat(store.apply(batch.changes(), ++stamp, List.of(), Room.FREE).refusal()).isNull();
   }

@@ -6,6 +6,8 @@ import io.oneheap.admin.inspect.Cell;
 import io.oneheap.admin.inspect.Shape;
 import io.oneheap.admin.inspect.Texts;
 import io.oneheap.cli.mend.Change;
+import io.oneheap.cli.mend.ChangeLine;
+import io.oneheap.cli.mend.IndexedKey;
 import io.oneheap.cli.mend.Mender;
 import io.oneheap.cli.mend.NewValue;
 import io.oneheap.protocol.Ids;
@@ -126,7 +128,8 @@ abstract class MendCommand extends LookCommand {
 
     @Override
     Change plan(Browser browser, long id) throws IOException {
-      return new Change(List.of(Change.requirePossible(target.entryIn(browser, id), true)), null);
+      Cell cell = Change.requirePossible(target.entryIn(browser, id), true);
+      return new Change(List.of(cell), null, IndexedKey.find(browser, id, cell));
     }
   }
 
@@ -143,17 +146,28 @@ abstract class MendCommand extends LookCommand {
 
   /** A change, and all that is shown with it. */
   private record Proposal(
-      Change change, List<Long> locks, String lockText, String place, @Nullable Object present) {}
+      Change change,
+      List<Long> locks,
+      String lockText,
+      String place,
+      @Nullable Object present,
+      boolean isLogged) {}
 
   private Proposal propose(Browser browser) throws IOException {
-    Change change = plan(browser, resolve(browser, target.object));
+    long id = resolve(browser, target.object);
+    Change change = plan(browser, id);
     List<Long> locks = locksFor(browser, change.cell());
     String lockText =
         lockName != null
             ? "named " + Texts.of(lockName)
             : Browser.text(locks.get(0)) + " of " + browser.owner(locks.get(0));
     return new Proposal(
-        change, locks, lockText, placeOf(browser, change), browser.showValue(change.cell()));
+        change,
+        locks,
+        lockText,
+        placeOf(browser, change),
+        browser.showValue(change.cell()),
+        !ChangeLine.isLog(browser, id));
   }
 
   @Override
@@ -164,6 +178,7 @@ abstract class MendCommand extends LookCommand {
     List<Long> locks = proposal.locks();
     Object present = proposal.present();
     String place = proposal.place();
+    boolean isLogged = proposal.isLogged();
     String from = change.cell().isMember() ? "a member" : Texts.of(present);
     String to = change.value() == null ? "removed" : Texts.of(change.value().shown());
     if (!json) {
@@ -172,17 +187,19 @@ abstract class MendCommand extends LookCommand {
       show("  will be %s", to);
       show("  under the lock %s", proposal.lockText());
     }
+    ChangeLine line = new ChangeLine(place, from, to);
+    if (isLogged && line.isCut()) {
+      remark("The log will have only the first million characters of each value.");
+    }
     if (!isConfirmed && !saysYes()) {
       throw failure("Nothing was changed.");
     }
-    String line =
-        "%s: %s -> %s"
-            .formatted(Texts.cut(place, "..."), Texts.cut(from, "..."), Texts.cut(to, "..."));
-    mender.make(change, lockName, locks, () -> showsStill(change.cell(), present), line);
+    String logged = isLogged ? line.text() : null;
+    mender.make(change, lockName, locks, () -> showsStill(change.cell(), present), logged);
     if (json) {
-      showJson(Map.of("saved", line));
+      showJson(Map.of("saved", line.text()));
     } else {
-      show("Saved, and logged in %s.", Mender.LOG);
+      show("Saved%s.", isLogged ? ", and logged in " + Mender.LOG : "");
     }
     return true;
   }

@@ -186,11 +186,11 @@ final class RunningHeap {
   }
 
   OperatorLink open(Server server) throws IOException {
-    return open(server, OperatorLink.ORDER_LIMIT);
+    return open(server.address(), OperatorLink.ORDER_LIMIT);
   }
 
-  OperatorLink open(Server server, Duration limit) throws IOException {
-    return OperatorLink.open(server.address(), security, limit);
+  OperatorLink open(Address server, Duration limit) throws IOException {
+    return OperatorLink.open(server, security, limit);
   }
 
   <T> T order(Server server, Errand<T> errand) {

@@ -1,5 +1,6 @@
 package io.oneheap.cli;
 
+import io.oneheap.admin.client.Aside;
 import io.oneheap.admin.client.OperatorLink;
 import io.oneheap.cli.RunningHeap.Server;
 import io.oneheap.cluster.ClusterException;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -22,6 +24,8 @@ import java.util.function.Supplier;
  * is a {@link ClusterException}.
  */
 final class StripeFeed implements Closeable {
+  private static final Duration TELLING_REST = Duration.ofSeconds(5);
+
   final long id;
   private final Server active;
   private final Server source;
@@ -29,6 +33,8 @@ final class StripeFeed implements Closeable {
   private final long follower;
   private final Supplier<Duration> patience;
   private final Map<Address, OperatorLink> links = new HashMap<>();
+  private CompletableFuture<?> telling = CompletableFuture.completedFuture(null);
+  private long nextTellingNanos = System.nanoTime();
 
   StripeFeed(
       RunningHeap heap, Server active, Server source, long follower, Supplier<Duration> patience) {
@@ -59,7 +65,29 @@ final class StripeFeed implements Closeable {
 
   /** Has the active keep its log too, in case the source fails. */
   Supplier<Piece> keepLog(long from) {
+    if (telling.isDone() && System.nanoTime() - nextTellingNanos >= 0) {
+      nextTellingNanos = System.nanoTime() + TELLING_REST.toNanos();
+      telling = tellOthers(from);
+    }
     return send(active, copyLog(from, from));
+  }
+
+  /** An earlier source would keep its old log for this follower, and so hold up a purge. */
+  private CompletableFuture<?> tellOthers(long from) {
+    return CompletableFuture.allOf(
+        active.status().topology().servers(active.status().stripe()).stream()
+            .filter(other -> !other.equals(active.address()) && !other.equals(source.address()))
+            .map(other -> Aside.run(() -> tell(other, from)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private boolean tell(Address server, long from) {
+    try (OperatorLink link = heap.open(server, TELLING_REST)) {
+      link.ask(copyLog(from, from));
+      return true;
+    } catch (IOException e) {
+      return false; // The copy does not need that server.
+    }
   }
 
   /** A source that lags behind its active still sends blocks, and so never seems stalled. */
@@ -95,7 +123,7 @@ final class StripeFeed implements Closeable {
   private OperatorLink link(Server server) throws IOException {
     OperatorLink link = links.get(server.address());
     if (link == null) {
-      link = heap.open(server, patience.get());
+      link = heap.open(server.address(), patience.get());
       links.put(server.address(), link);
     }
     return link;

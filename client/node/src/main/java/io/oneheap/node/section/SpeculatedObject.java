@@ -42,6 +42,7 @@ public final class SpeculatedObject {
   // How the copy stood when it was taken.
   public long stamp;
   public Creation creation = Creation.SAVED;
+  public int retirements;
 
   /** The copy beneath the caller's draft. Only a whole object has the section's writes here. */
   private Slots version = Slots.of();

@@ -163,6 +163,7 @@ final class Dispatcher {
     }
     workers.interruptCancelled();
     tidying.startRoundIfDue();
+    filing.forgetUnreachable();
     boolean claims = claimedRuns < MOST_RUNS && workers.hasTimeFor(agenda.nextNanos(), now);
     boolean renews = !sheets.isEmpty() && Math.abs(now - visitedNanos) > RENEWAL_NANOS;
     boolean reaps = !workers.isStopping() && agenda.nextLapseNanos() <= now;

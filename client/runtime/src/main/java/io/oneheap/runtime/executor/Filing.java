@@ -170,6 +170,12 @@ final class Filing {
     }
   }
 
+  /** Lets go of the pages that the agenda has dropped, or the heap could never free their jobs. */
+  synchronized void forgetUnreachable() {
+    open.values().forEach(pages -> pages.removeIf(page -> page.lock.unreachableIn != 0));
+    open.values().removeIf(List::isEmpty);
+  }
+
   private synchronized void forget(OpenPage page) {
     List<OpenPage> others = open.get(page.fromNanos);
     if (others != null && others.remove(page) && others.isEmpty()) {

@@ -89,15 +89,23 @@ final class Workers {
   }
 
   private void work() {
-    for (Attempt attempt = take(); attempt != null; attempt = take()) {
-      long retryNanos = Attempt.LEAVE;
-      try {
-        retryNanos = attempt.make();
-        areShipping = attempt.isShipped;
-      } finally {
-        finish(attempt.run, retryNanos);
-      }
+    while (makeNextRun()) {}
+  }
+
+  /** It is a method of its own, so that an idle thread keeps no job from being freed. */
+  private boolean makeNextRun() {
+    Attempt attempt = take();
+    if (attempt == null) {
+      return false;
     }
+    long retryNanos = Attempt.LEAVE;
+    try {
+      retryNanos = attempt.make();
+      areShipping = attempt.isShipped;
+    } finally {
+      finish(attempt.run, retryNanos);
+    }
+    return true;
   }
 
   /** Returns null once this thread is not needed. */

@@ -1,5 +1,7 @@
 package io.oneheap.runtime.jvm;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.util.Map;
@@ -9,15 +11,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Notes a value for each of some instances, and keeps none of them alive. Thread-safe. */
 public final class WeakIdentityMap<V> {
+  private static final ReferenceQueue<Object> COLLECTED = new ReferenceQueue<>();
+
   private final Map<Key, V> entries = new ConcurrentHashMap<>();
-  private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
   private final Consumer<V> onCollected;
 
   private static final class Key extends WeakReference<Object> {
     private final int hash;
+    private final @Nullable WeakIdentityMap<?> map;
 
-    Key(Object instance, @Nullable ReferenceQueue<Object> queue) {
-      super(instance, queue);
+    /** With no map, it serves only for a search. */
+    Key(Object instance, @Nullable WeakIdentityMap<?> map) {
+      super(instance, map == null ? null : COLLECTED);
+      this.map = map;
       hash = System.identityHashCode(instance);
     }
 
@@ -34,7 +40,7 @@ public final class WeakIdentityMap<V> {
     }
   }
 
-  /** Some later change tells {@code onCollected} of each value whose instance is gone. */
+  /** {@link #dropCollected} tells {@code onCollected} of each value whose instance is gone. */
   public WeakIdentityMap(Consumer<V> onCollected) {
     this.onCollected = onCollected;
   }
@@ -52,21 +58,29 @@ public final class WeakIdentityMap<V> {
 
   /** Returns the value that the instance had already, or null. */
   public @Nullable V putIfAbsent(Object instance, V value) {
-    purge();
-    return entries.putIfAbsent(new Key(instance, collected), value);
+    dropCollected();
+    return entries.putIfAbsent(new Key(instance, this), value);
   }
 
   public void put(Object instance, V value) {
-    purge();
-    entries.put(new Key(instance, collected), value);
+    dropCollected();
+    entries.put(new Key(instance, this), value);
   }
 
-  private void purge() {
-    for (Object key = collected.poll(); key != null; key = collected.poll()) {
-      V gone = entries.remove((Key) key);
-      if (gone != null) {
-        onCollected.accept(gone);
-      }
+  /**
+   * Drops, from all maps, the values whose instances are gone. A quiet node must do so too, since a
+   * value may keep a shared object from being freed.
+   */
+  public static void dropCollected() {
+    while (COLLECTED.poll() instanceof Key key) {
+      requireNonNull(key.map).drop(key);
+    }
+  }
+
+  private void drop(Key key) {
+    V gone = entries.remove(key);
+    if (gone != null) {
+      onCollected.accept(gone);
     }
   }
 

@@ -306,8 +306,9 @@ public final class SessionTable {
   }
 
   public void remove(StoredSession session) {
+    String principal = session.principal();
     heap.atomically(List.of(session), () -> end(session));
-    forgetOusting(session.id(), session.principal());
+    forgetOusting(session.id(), principal);
   }
 
   /** Joins the caller's next batch, if that keeps the id's lock and the session has no user. */
@@ -318,9 +319,9 @@ public final class SessionTable {
   }
 
   /** Only for the atomic body that has ended the session. Returns false if it had not. */
-  public boolean putBack(StoredSession session, Map<String, Object> attributes) {
+  public boolean putBack(StoredSession session, Runnable restorer) {
     boolean hasEnded = session.hasEnded();
-    session.putBack(attributes);
+    restorer.run();
     byId.putIfAbsent(session.id(), session);
     return hasEnded;
   }

@@ -193,12 +193,26 @@ public final class StoredSession {
     return attributes == null;
   }
 
+  /** The timetable still lists it, so it keeps nothing that came from its visitor. */
   void end() {
     attributes = null;
+    login(null, List.of());
+    earlierIds(List.of());
   }
 
-  void putBack(Map<String, Object> former) {
-    attributes = former;
+  /** Returns what gives it back all that it has now, and that {@link #end} drops. */
+  public Runnable restorer() {
+    Map<String, Object> formerAttributes = attributes;
+    String formerPrincipal = principal;
+    List<String> formerAliases = aliases();
+    List<String> formerIds = earlierIds();
+    List<String> formerAdded = addedAtLogin();
+    return () -> {
+      attributes = formerAttributes;
+      login(formerPrincipal, formerAliases);
+      earlierIds(formerIds);
+      addedAtLogin(formerAdded);
+    };
   }
 
   /** Shares an object if the heap can hold it, and returns whether it can. */

@@ -10,14 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a value for as long as its key lives. A value must not refer to its key. Thread-safe. */
 public final class WeakIdentityMap<V> {
+  private static final ReferenceQueue<Object> COLLECTED = new ReferenceQueue<>();
+
   private final Map<Object, V> values = new ConcurrentHashMap<>();
-  private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
 
   private static final class Key extends WeakReference<Object> {
     private final int hash;
+    private final Map<Object, ?> map;
 
-    Key(Object object, ReferenceQueue<Object> queue) {
-      super(object, queue);
+    Key(Object object, Map<Object, ?> map) {
+      super(object, COLLECTED);
+      this.map = map;
       hash = System.identityHashCode(object);
     }
 
@@ -47,7 +50,6 @@ public final class WeakIdentityMap<V> {
   }
 
   public @Nullable V get(Object key) {
-    purge();
     return values.get(new Probe(key));
   }
 
@@ -67,13 +69,14 @@ public final class WeakIdentityMap<V> {
   }
 
   private Key keep(Object key) {
-    purge();
-    return new Key(key, collected);
+    dropCollected();
+    return new Key(key, values);
   }
 
-  private void purge() {
-    for (Reference<?> gone = collected.poll(); gone != null; gone = collected.poll()) {
-      values.remove((Key) gone);
+  /** Drops, from all maps, the values whose keys are gone. Any addition does that too. */
+  public static void dropCollected() {
+    for (Reference<?> gone = COLLECTED.poll(); gone != null; gone = COLLECTED.poll()) {
+      ((Key) gone).map.remove(gone);
     }
   }
 }

@@ -258,8 +258,14 @@ public final class Marking {
     return true;
   }
 
-  /** Returns whether an object is here, and known to be live. */
+  /**
+   * Returns whether an object is here, and known to be live. Until an exact marking has done the
+   * roots, a new object is not: what it holds or drops would be taken for rooted.
+   */
   public boolean isMarked(long id) {
+    if (postponed != null && mark == rootedMark && postponed.wasMade(id)) {
+      return false;
+    }
     Cell cell = cells.find(id);
     return cell != null && cell.mark() >= rootedMark;
   }
@@ -367,6 +373,9 @@ public final class Marking {
   public void added(Cell cell) {
     cell.setGarbage(rootedMark, false);
     outdated = true;
+    if (postponed != null && mark == rootedMark) {
+      postponed.made(cell.id());
+    }
     if (Ids.isWellKnown(cell.id())) {
       wellKnown.add(cell.id());
     }

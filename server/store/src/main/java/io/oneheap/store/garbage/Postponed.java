@@ -20,6 +20,17 @@ final class Postponed {
   /** Maps that are live though they have no mark here. */
   private final LongSet liveMaps = new LongOpenHashSet();
 
+  /** The objects that were made meanwhile. They are marked, though no root need reach them. */
+  private final LongSet made = new LongOpenHashSet();
+
+  void made(long id) {
+    made.add(id);
+  }
+
+  boolean wasMade(long id) {
+    return made.contains(id);
+  }
+
   void releaseWith(long liveMap) {
     liveMaps.add(liveMap);
   }

@@ -161,7 +161,8 @@
  *
  * <p>While {@code oneheap purge} waits, cycles run as in a store that is seven-eighths full, and
  * mark <i>exactly</i>: what batches and nodes use is marked only after the roots. So the active
- * knows which objects only nodes hold, and follows those from cycle to cycle until none is left.
+ * knows which objects only nodes hold, and follows those from cycle to cycle until none is left. A
+ * node that is asked to report in such a cycle speculates no more on its outdated copies.
  *
  * <h2>Caches and the JVM's collector</h2>
  *

@@ -188,6 +188,11 @@ public final class Browser {
     return locks.stream().distinct().toList();
   }
 
+  /** Returns the object that one of an object's slots refers to, or 0. */
+  public long referenceIn(long id, int slot) throws IOException {
+    return read(id, slot + 1).slot(slot) instanceof Ref object ? object.id() : 0;
+  }
+
   /** Says what a lock belongs to: mostly a class's name. */
   public String owner(long lock) throws IOException {
     if (Ids.isNamed(lock)) {

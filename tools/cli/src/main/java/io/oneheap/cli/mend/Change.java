@@ -10,6 +10,7 @@ import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.types.TypeTable;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path the cells that were read to get there, and last the one to change
  * @param value null to remove the cell
+ * @param indexed the map's second copy of a key that is removed, if it has one
  */
-public record Change(List<Cell> path, @Nullable NewValue value) {
+public record Change(List<Cell> path, @Nullable NewValue value, @Nullable IndexedKey indexed) {
   /** The sequences whose slots are their elements, and nothing else. */
   private static final String LISTS =
       "java\\.util\\.(ArrayList|LinkedList|concurrent\\.CopyOnWriteArrayList)";
@@ -33,6 +35,10 @@ public record Change(List<Cell> path, @Nullable NewValue value) {
   // The links of a linked map's entry.
   private static final int BEFORE = 3;
   private static final int AFTER = 4;
+
+  public Change(List<Cell> path, @Nullable NewValue value) {
+    this(path, value, null);
+  }
 
   /** Returns the cell, if it can be removed, or else set, with no code of the program's. */
   public static Cell requirePossible(Cell cell, boolean removes) {
@@ -57,15 +63,17 @@ public record Change(List<Cell> path, @Nullable NewValue value) {
 
   /** Returns the locks that the program's atomic calls and volatile writes would take. */
   List<Long> innerLocks() {
-    return path.stream()
-        .filter(cell -> cell.equals(cell()) || cell.shape() == Shape.BUCKET)
-        .map(cell -> cell.shape() == Shape.BUCKET ? cell.holder() : Ids.guard(cell.holder()))
-        .toList();
+    Stream<Long> own =
+        path.stream()
+            .filter(cell -> cell.equals(cell()) || cell.shape() == Shape.BUCKET)
+            .map(cell -> cell.shape() == Shape.BUCKET ? cell.holder() : Ids.guard(cell.holder()));
+    return Stream.concat(own, Stream.ofNullable(indexed).flatMap(IndexedKey::locks)).toList();
   }
 
   /** Drafts the change. Returns false, having drafted nothing, if a cell is not as it was read. */
   boolean draft(Node node, TypeTable types) {
-    if (path.stream().anyMatch(cell -> entryNow(node, cell) < 0)) {
+    if (path.stream().anyMatch(cell -> entryNow(node, cell) < 0)
+        || (indexed != null && !indexed.removal().draft(node, types))) {
       return false;
     }
     Cell cell = cell();

@@ -54,13 +54,14 @@ public final class Mender {
    *
    * @param lockName that of a named lock to take before {@code locks}, or null
    * @param looksTheSame asked under the locks
+   * @param line null if the change is not logged
    */
   public void make(
       Change change,
       @Nullable String lockName,
       List<Long> locks,
       BooleanSupplier looksTheSame,
-      String line) {
+      @Nullable String line) {
     try (Node node = Node.connect(settings)) {
       JoinedHeap.use(node);
       List<Handle> all = new ArrayList<>();
@@ -79,13 +80,16 @@ public final class Mender {
             if (!looksTheSame.getAsBoolean() || !change.draft(node, JoinedHeap.get().types())) {
               throw new Refusal("It has changed since it was shown, so nothing was saved.");
             }
-            return log.computeIfAbsent(node.strand(), Instant.now() + " " + author, any -> line);
+            if (line != null) {
+              log.computeIfAbsent(node.strand(), Instant.now() + " " + author, any -> line);
+            }
+            return true;
           });
       node.publication.save(node.strand());
       held.forEach(lock -> node.releaseSpent(node.strand(), lock));
     } catch (OutcomeUnknownException e) {
       throw new Refusal(
-          "It may or may not have been saved: `oneheap object %s` lists it if it was. %s",
+          "It may or may not have been saved: `oneheap object %s` shows whether it was. %s",
           LOG, String.valueOf(e.getMessage()));
     } catch (HeapException e) {
       throw new Refusal("Nothing was saved. %s", String.valueOf(e.getMessage()));

@@ -1,6 +1,5 @@
 package io.oneheap.systemtests.garbage;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Heap;
@@ -11,10 +10,8 @@ import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.Program;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -139,24 +136,7 @@ class PurgeIT {
   }
 
   private List<LocalServer> serversThatHave(String text) throws IOException {
-    List<LocalServer> found = new ArrayList<>();
-    for (LocalServer server : cluster.servers().servers()) {
-      try (Stream<Path> files = Files.walk(server.directory())) {
-        if (files.anyMatch(file -> has(file, text))) {
-          found.add(server);
-        }
-      }
-    }
-    return found;
-  }
-
-  private static boolean has(Path file, String text) {
-    try {
-      return Files.isRegularFile(file) && Files.readString(file, ISO_8859_1).contains(text);
-    } catch (IOException e) {
-      assertThat(file).as("a file that cannot be read").doesNotExist();
-      return false;
-    }
+    return ServerFiles.serversThatHave(cluster.servers(), text);
   }
 
   private Program purge(String... options) {

@@ -129,6 +129,9 @@ class MendingIT {
     assertThat(run("object oneheap/changes").out())
         .contains(System.getProperty("user.name") + "@", "bookings[\\\"B1\\\"].coach: 1 -> -3")
         .doesNotContain("PIAD", "Bo\\");
+    String longName = "x".repeat(300) + "end";
+    run(set + "name --to " + longName).succeeded();
+    assertThat(run("object oneheap/changes --json").out()).contains(longName);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.oneheap.node.engine.commit.Batches;
 import io.oneheap.node.engine.commit.Drafting;
 import io.oneheap.node.engine.commit.EncodedBatch;
 import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.engine.link.Timeline;
 import io.oneheap.node.engine.locks.Affinity;
 import io.oneheap.node.engine.locks.PartlySaved;
 import io.oneheap.node.engine.sections.Sections;
@@ -124,7 +125,7 @@ public final class Speculations {
     object.isKnown = draft != null || handle.creation != Creation.SAVED || hasRead(strand, handle);
     object.isWhole |= object.isKnown || handle.scope != Scope.FIELDS || !isBeside(run, handle);
     Slots copy = handle.copy();
-    if (copy == null || (object.isWhole && !isLatest(handle))) {
+    if (copy == null || (object.isWhole && !isLatest(handle)) || isRetired(handle)) {
       run.obstacle = handle;
       return false;
     } else if (draft != null && draft.mayNotSuit(copy)) {
@@ -134,9 +135,18 @@ public final class Speculations {
     }
     object.stamp = handle.stamp;
     object.creation = handle.creation;
+    object.retirements = timelineOf(handle).retirements();
 
     object.beginWith(draft == null ? copy : draft.over(copy));
     return true;
+  }
+
+  private boolean isRetired(Handle handle) {
+    return !handle.hasGoodCopy() && timelineOf(handle).isRetired(handle.goodThrough);
+  }
+
+  private Timeline timelineOf(Handle handle) {
+    return memberships.of(handle.id()).timeline;
   }
 
   /** Only the stripe of the lock checks single slots. */
@@ -170,7 +180,7 @@ public final class Speculations {
         return null;
       }
       checks.throwIfFailed(strand); // It may have lost a lock while it waited.
-      if (!areWholeObjectsUnchanged(run)) {
+      if (!areWholeObjectsUnchanged(run) || mayHaveReadRetired(run)) {
         return refused(run);
       } else if (memberships.unchecked != 0 || !send(strand, run)) {
         drafting.undo(strand);
@@ -223,6 +233,15 @@ public final class Speculations {
       }
     }
     return true;
+  }
+
+  private boolean mayHaveReadRetired(Speculation run) {
+    for (SpeculatedObject object : run.objects) {
+      if (object.retirements != timelineOf(object.handle).retirements()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns false if the batch cannot leave now. Its writes to drafts must then be undone. */

@@ -51,6 +51,9 @@ public final class GcReporter {
   }
 
   public void onReport(Membership asker, long cycle, int pieceIds, long hopedBytes) {
+    if (hopedBytes == Long.MAX_VALUE) { // The stripe asks so in each cycle that a purge awaits.
+      asker.timeline.retireOutdated();
+    }
     boolean isFirst = reports.start(asker, cycle, pieceIds);
     if (isFirst && tidying == null) {
       cache.report++;

@@ -38,6 +38,11 @@ public final class Timeline {
   /** Changes up to this place may be missing. */
   private long forgottenPlace;
 
+  /** Copies that were outdated by this stamp are {@linkplain #retireOutdated retired}. */
+  private long retiredThrough;
+
+  private int retirements;
+
   /** Returns one of 64 bits, so that a set of objects fits in a number, though roughly. */
   public static long bitOf(long id) {
     return 1L << placeOf(id);
@@ -94,6 +99,25 @@ public final class Timeline {
   /** Notes that any object may change unheard. */
   public void unfollowed() {
     forgetUpTo(through);
+    retireOutdated(); // The node may have missed a whole purge.
+  }
+
+  /**
+   * Ends all speculation on the copies that are outdated by now. A speculation is logged with what
+   * it has read, so it would bring back what a purge has erased.
+   */
+  public void retireOutdated() {
+    retiredThrough = through;
+    retirements++;
+  }
+
+  /** Returns whether an outdated copy, which was good through this stamp, is retired. */
+  public boolean isRetired(long goodThrough) {
+    return goodThrough <= retiredThrough;
+  }
+
+  public int retirements() {
+    return retirements;
   }
 
   void forgetUpTo(long stamp) {

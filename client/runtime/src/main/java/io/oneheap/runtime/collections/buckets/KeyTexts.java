@@ -5,6 +5,9 @@ import static io.oneheap.runtime.collections.buckets.TextIndex.SEVERAL;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.BatchRefusedException;
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.LeaseExpiredException;
+import io.oneheap.OutcomeUnknownException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
@@ -41,7 +44,7 @@ final class KeyTexts {
   /** How long an equal key's bucket may stay locked, before that key counts as present. */
   private static final int PATIENCE_SECONDS = 3;
 
-  /** The same for a removed key, which then stays in the index until a later write. */
+  /** The same for a removed key, which then stays in the index until a later try. */
   private static final long TIDYING_NANOS = Duration.ofMillis(50).toNanos();
 
   private final BucketMap<?, ?> map;
@@ -55,8 +58,10 @@ final class KeyTexts {
    */
   private final Map<List<Class<?>>, HashCheck> checks = new ConcurrentHashMap<>(1);
 
-  /** The keys that this node has removed from the map, and not yet from the index. */
+  /** The keys that may have left the map on this node, and are still in the index. */
   private final Queue<Object> removed = new ConcurrentLinkedQueue<>();
+
+  private final Tidier tidier = new Tidier(this::tidyAll, removed::isEmpty);
 
   /** As last read. */
   private volatile @Nullable TextIndex index;
@@ -94,6 +99,9 @@ final class KeyTexts {
           throw refusal(key);
         }
       }
+      if (strand.isAtomic()) { // The body may yet throw.
+        checkLater(key);
+      }
     }
     writes.run();
   }
@@ -102,9 +110,14 @@ final class KeyTexts {
   void removing(Strand strand, @Nullable Object key, Runnable writes) {
     if (key != null && KeyHash.hasRegisteredValue(key) && exist()) {
       tidy(strand);
-      removed.add(key);
+      checkLater(key);
     }
     writes.run();
+  }
+
+  private void checkLater(Object key) {
+    removed.add(key);
+    tidier.start();
   }
 
   /** Tells whether the map has an index, and so whether {@link #removing} needs each key. */
@@ -121,6 +134,26 @@ final class KeyTexts {
               || dropIfAbsent(key, KeyHash.of(key), true) == Finding.LOCKED)) {
         removed.add(key);
       }
+    }
+  }
+
+  /** No further write need come, and a purge must not find the keys. */
+  private void tidyAll() {
+    for (int left = removed.size(); left > 0 && !node.lookUps.isAnyStripeAway(); left--) {
+      Object key = removed.poll();
+      if (key != null && needsAnotherTry(key)) {
+        removed.add(key);
+      }
+    }
+  }
+
+  private boolean needsAnotherTry(Object key) {
+    try {
+      return dropIfAbsent(key, KeyHash.of(key), true) == Finding.LOCKED;
+    } catch (HeapUnavailableException | LeaseExpiredException | OutcomeUnknownException fault) {
+      return true;
+    } catch (RuntimeException e) {
+      return false; // The index is too large to change, or has gone with its map.
     }
   }
 

@@ -6,7 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import javax.security.auth.x500.X500Principal;
 
 /**
- * Adds a member and removes it again. Its key is a string, or a library's class that is registered
+ * Adds a member and removes it again, and then dies. Its key is a string, or a library's class that is registered
  * as a value.
  */
 public class Members {
@@ -21,7 +21,7 @@ public class Members {
           Kit.expect(
               "the member is removed", "gold".equals(members.remove(key)) && members.isEmpty());
           Kit.say("removed");
-          Kit.await("end");
+          Runtime.getRuntime().halt(0);
         });
   }
 }
