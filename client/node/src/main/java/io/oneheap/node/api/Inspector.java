@@ -9,7 +9,6 @@ import io.oneheap.node.engine.locks.Occupants.ForReport;
 import io.oneheap.node.engine.locks.Occupants.Question;
 import io.oneheap.node.engine.locks.Occupants.Sighting;
 import io.oneheap.node.host.CoreRunner;
-import io.oneheap.node.object.NodeThread;
 import io.oneheap.node.object.ThreadIds;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Input;
@@ -60,8 +59,7 @@ final class Inspector {
   }
 
   static void start(CoreRunner runner) {
-    Thread thread = new NodeThread(new Inspector(runner)::work, "oneheap-inspector");
-    thread.start();
+    runner.startThread("oneheap-inspector", new Inspector(runner)::work);
   }
 
   @SuppressWarnings("EmptyCatch")
@@ -70,8 +68,11 @@ final class Inspector {
     try {
       while (true) {
         Question question = runner.block(() -> core.occupants().nextQuestion(own));
-        Consumer<ToStripe> answer = answer(question);
-        runner.run(() -> core.answer(question, answer));
+        SlowLog.describing(
+            () -> {
+              Consumer<ToStripe> answer = answer(question);
+              runner.run(() -> core.answer(question, answer));
+            });
       }
     } catch (HeapException brokenDown) {
       // The node has said why, and no more questions will come.

@@ -2,6 +2,7 @@ package io.oneheap.node.api;
 
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.host.CoreRunner;
+import io.oneheap.node.object.NodeThread;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,11 @@ public final class NodeHealth {
 
   NodeHealth(CoreRunner runner) {
     this.runner = runner;
+  }
+
+  /** Makes a thread that the node cannot do without: if its work throws, the node leaves. */
+  public NodeThread lastingThread(String name, Runnable work) {
+    return runner.lastingThread(name, work);
   }
 
   public boolean isServed() {

@@ -10,7 +10,6 @@ import io.oneheap.node.engine.locks.SlowWaits;
 import io.oneheap.node.engine.locks.SlowWaits.Wait;
 import io.oneheap.node.host.CoreRunner;
 import io.oneheap.node.object.Handle;
-import io.oneheap.node.object.NodeThread;
 import io.oneheap.node.section.Strand;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -48,7 +47,19 @@ final class SlowLog {
 
   static void start(CoreRunner runner, Duration limit) {
     SlowLog log = new SlowLog(runner);
-    new NodeThread(() -> log.work(limit), "oneheap-slow-log").start();
+    runner.startThread("oneheap-slow-log", () -> log.work(limit));
+  }
+
+  /** A description only reads, so its failure, or the program's logger's, harms nothing else. */
+  static void describing(Runnable work) {
+    try {
+      work.run();
+    } catch (HeapException brokenDown) {
+      throw brokenDown;
+    } catch (RuntimeException e) {
+      Thread self = Thread.currentThread();
+      self.getUncaughtExceptionHandler().uncaughtException(self, e);
+    }
   }
 
   @SuppressWarnings("EmptyCatch")
@@ -57,7 +68,8 @@ final class SlowLog {
     try {
       runner.run(() -> waits.reportTo(own, limit.toNanos()));
       while (true) {
-        report(runner.block(waits::take));
+        List<Wait> slow = runner.block(waits::take);
+        describing(() -> report(slow));
       }
     } catch (HeapException brokenDown) {
       // The node has said why, and nothing waits any more.

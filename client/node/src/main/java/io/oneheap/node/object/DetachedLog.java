@@ -8,6 +8,6 @@ public final class DetachedLog {
   private DetachedLog() {}
 
   public static void log(System.Logger logger, System.Logger.Level level, String text) {
-    new NodeThread(() -> logger.log(level, text), "oneheap-notice").start();
+    new NodeThread(() -> logger.log(level, text), "oneheap-notice").tryStart();
   }
 }

@@ -6,10 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
 import io.oneheap.HeapException;
-import io.oneheap.node.object.NodeThread;
 import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.jvm.Apart;
+import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.stored.ClockAnchor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -32,7 +32,8 @@ final class ClockKeeper {
     if (!hasStarted.get()) {
       Apart.call(this::anchor);
       if (hasStarted.compareAndSet(false, true)) {
-        new NodeThread(this::keep, "oneheap-clock").start();
+        hasStarted.set(
+            Shared.node().health().lastingThread("oneheap-clock", this::keep).tryStart());
       }
     }
   }

@@ -7,9 +7,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.OutcomeUnknownException;
-import io.oneheap.node.object.NodeThread;
 import io.oneheap.runtime.collections.buckets.CacheRules;
 import io.oneheap.runtime.coordination.HeapClock;
+import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.stored.CacheState;
 import io.oneheap.runtime.stored.Cached;
 import java.util.Arrays;
@@ -56,7 +56,8 @@ final class Sweeper<K, V> {
   }
 
   static <V> void start(String name, CacheState<?, V> state, CacheRules<Cached<V>> rules) {
-    new NodeThread(new Sweeper<>(name, state, rules)::work, "oneheap-cache-" + name).start();
+    Runnable work = new Sweeper<>(name, state, rules)::work;
+    Shared.node().health().lastingThread("oneheap-cache-" + name, work).start();
   }
 
   private void work() {
@@ -67,7 +68,7 @@ final class Sweeper<K, V> {
         hasWarned = false;
       } catch (LeaseExpiredException | HeapUnavailableException | OutcomeUnknownException e) {
         renewedNanos = 0; // The node itself reports an outage.
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | LinkageError | StackOverflowError e) { // Keys have code too.
         if (!hasWarned) {
           LOG.log(WARNING, "This node cannot sweep the cache \"" + name + "\".", e);
         }

@@ -60,6 +60,7 @@ final class Attempt {
   private final Consumer<Job<?>> filing;
   private final Failures failures;
   private final long startNanos = System.nanoTime();
+  private int lostStarts;
   private volatile boolean isInTask;
   private volatile boolean isAbandoned;
 
@@ -100,8 +101,11 @@ final class Attempt {
     try {
       Strand strand = node.strand();
       Handle runLock = node.guardOf(job.handle());
+      if (failures.hasJustLeft(run)) {
+        return LEAVE;
+      }
       // An own page's run may not be saved yet. For any other, no lock need come here.
-      long shipped = run.sheet.isOwn || failures.hasJustLeft(run) ? IN_PLACE : ship(runLock);
+      long shipped = run.sheet.isOwn ? IN_PLACE : ship(runLock);
       if (shipped != IN_PLACE) {
         return shipped;
       } else if (!node.lookUps.acquireUnlessSlow(
@@ -109,8 +113,6 @@ final class Attempt {
         return PATIENCE_NANOS;
       } else if (!isAwaitedOnceSaved(strand)) {
         return OVER;
-      } else if (failures.hasJustLeft(run)) {
-        return LEAVE;
       } else if (!node.acquireUnlessUsed(strand, runLock, Mode.WRITE)) {
         return LAST_PATIENCE_NANOS; // It is running elsewhere.
       }
@@ -120,6 +122,7 @@ final class Attempt {
     } catch (CollectedException e) {
       return OVER; // Other nodes finished its page while this one was away.
     } catch (UnshareableException e) {
+      run.isUnreadable = true;
       failures.cannotRunHere(e);
       return LEAVE;
     } catch (RuntimeException | Error e) {
@@ -131,6 +134,7 @@ final class Attempt {
   /** Leaves the job's monitor, which waits for any batch that has filed or cancelled it. */
   private boolean isAwaitedOnceSaved(Strand strand) {
     try {
+      lostStarts = LostStarts.of(run);
       return job.awaitsRun(run.dueNanos);
     } finally {
       node.release(strand, job.handle());
@@ -138,10 +142,23 @@ final class Attempt {
   }
 
   private long perform(@Nullable Object task, Handle runLock) {
+    if (lostStarts >= LostStarts.MOST) {
+      return saveFailure(task, LostStarts.failure(), runLock);
+    }
     TaskLocks locks = task != null && isShippable() ? TaskLocks.of(task) : null;
     if (task != null && locks != null && locks.awaitsScout(task)) {
       return FIRST_PAUSE_NANOS;
     }
+    try {
+      return LostStarts.around(run, lostStarts, PATIENCE_NANOS, () -> start(task, runLock));
+    } finally {
+      if (locks != null) {
+        locks.endScouting();
+      }
+    }
+  }
+
+  private long start(@Nullable Object task, Handle runLock) {
     try {
       List<Candidate> candidates = candidatesFor(task);
       atomically(runLock, () -> callAndEnd(task, candidates));
@@ -150,10 +167,6 @@ final class Attempt {
       return failed(task, undo.getCause(), runLock);
     } catch (RuntimeException | Error e) {
       return failed(task, e, runLock);
-    } finally {
-      if (locks != null) {
-        locks.endScouting();
-      }
     }
   }
 

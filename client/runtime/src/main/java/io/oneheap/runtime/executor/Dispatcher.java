@@ -7,7 +7,6 @@ import io.oneheap.BacklogHooks.Due;
 import io.oneheap.CollectedException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
-import io.oneheap.node.object.NodeThread;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.sharing.Hold;
@@ -59,6 +58,7 @@ final class Dispatcher {
   private final Failures failures;
   private final Tidying tidying;
   private final AdoptedRuns adopted = new AdoptedRuns();
+  private final UnreadablePages unreadable = new UnreadablePages(System::nanoTime);
   private final Runnable afterStep;
   private final Map<Page, Sheet> sheets = new ConcurrentHashMap<>();
 
@@ -74,7 +74,7 @@ final class Dispatcher {
     this.failures = failures;
     filing = new Filing(this, workers);
     tidying = new Tidying(name, agenda, workers, failures);
-    thread = new NodeThread(this::dispatch, "oneheap-agenda-" + name);
+    thread = node.health().lastingThread("oneheap-agenda-" + name, this::dispatch);
   }
 
   /** Has new pages wait for their time. */
@@ -137,6 +137,8 @@ final class Dispatcher {
 
   /** Returns whether it has claimed pages. */
   private boolean step(boolean isLast) {
+    workers.makeUpThreads();
+    failures.saveForOperator();
     adopted.handTo(workers, failures);
     long now = HeapClock.nanos();
     boolean isBehind = workers.isBehind(now);
@@ -174,7 +176,7 @@ final class Dispatcher {
   private void feed(Sheet sheet, long horizonNanos) {
     try {
       if (!sheet.isRead() && close(sheet.page)) {
-        sheet.read(sheet.page.times());
+        sheet.read(sheet.page.times(), unreadable.through(sheet.page.handle().id()));
       }
       List<Sheet.Line> lines = sheet.linesDueBy(horizonNanos);
       if (!lines.isEmpty()) {
@@ -183,7 +185,7 @@ final class Dispatcher {
       for (Sheet.Line line : lines) {
         Job<?> job = sheet.page.job(line.number());
         if (job.awaitsRun(line.dueNanos())) {
-          if (!workers.areShipping) {
+          if (!workers.areShipping && !sheet.ticket.hasLeft(line.dueNanos())) {
             node.request(job.handle(), Mode.WRITE);
             Attempt.requestRunLock(job);
           }
@@ -218,6 +220,7 @@ final class Dispatcher {
     for (Sheet sheet : unwanted) {
       returned.add(sheet.page);
       nextTickets.put(sheet.page, sheet.giveUp(HeapClock.nanos()));
+      sheet.unreadableThrough().ifPresent(time -> unreadable.note(sheet.page.handle().id(), time));
     }
     List<Ticket> claim;
     isUnsure = false;

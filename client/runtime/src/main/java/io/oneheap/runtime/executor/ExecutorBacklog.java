@@ -5,10 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.oneheap.BacklogHooks;
 import io.oneheap.BacklogHooks.Due;
-import io.oneheap.node.object.NodeThread;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.sharing.Hold;
+import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.stored.Agenda;
 import io.oneheap.runtime.stored.FailedTasks;
 import io.oneheap.runtime.stored.Ticket;
@@ -117,10 +117,15 @@ final class ExecutorBacklog implements BacklogHooks.Backlog {
         unsavedLines.remove(0);
       }
       unsavedLines.add(line.substring(0, Math.min(line.length(), MOST_CHARS)));
-      if (!isSaving) {
-        new NodeThread(this::save, "oneheap-failed-" + executor).start();
-        isSaving = true;
-      }
+      saveFailures();
+    }
+  }
+
+  /** Call it now and then too, in case it could start no thread. */
+  synchronized void saveFailures() {
+    if (!isSaving && !unsavedLines.isEmpty()) {
+      isSaving =
+          Shared.node().health().lastingThread("oneheap-failed-" + executor, this::save).tryStart();
     }
   }
 

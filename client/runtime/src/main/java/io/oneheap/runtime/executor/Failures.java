@@ -93,6 +93,10 @@ final class Failures {
     LOG.log(WARNING, describe(task) + " threw, and will not run again.", failure);
   }
 
+  void saveForOperator() {
+    backlog.saveFailures();
+  }
+
   void skips(@Nullable Object task, Throwable refusal) {
     LOG.log(WARNING, describe(task) + " was refused too often, and skips this period.", refusal);
   }

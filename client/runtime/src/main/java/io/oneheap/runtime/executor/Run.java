@@ -23,6 +23,12 @@ final class Run {
   int mishaps;
   boolean hasWaitedForOthers;
 
+  /** Whether this node lacks a class of its task. */
+  boolean isUnreadable;
+
+  /** Whether its job counts a start by this node, which {@link LostStarts} has yet to take back. */
+  volatile boolean isCounted;
+
   Run(Sheet sheet, Job<?> job, long dueNanos) {
     this(sheet, job, dueNanos, dueNanos);
   }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
-import io.oneheap.node.object.NodeThread;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.coordination.HeapClock;
@@ -50,7 +49,12 @@ final class SharedExecutor implements ScheduledExecutorService, Counterparts.Nam
   static SharedExecutor start(
       ExecutorBacklog backlog, List<Agenda> first, Supplier<List<Agenda>> later) {
     SharedExecutor executor = new SharedExecutor(backlog, later);
-    executor.serve(first);
+    try {
+      executor.serve(first);
+    } catch (OutOfMemoryError noThread) {
+      executor.shutdownNow();
+      throw noThread;
+    }
     return executor;
   }
 
@@ -61,7 +65,12 @@ final class SharedExecutor implements ScheduledExecutorService, Counterparts.Nam
         Workers workers = new Workers(name, loader, run -> new Attempt(run, this::file, failures));
         Dispatcher added = new Dispatcher(name, agenda, workers, failures, this::followStripes);
         dispatchers.add(added);
-        added.thread.start();
+        try {
+          added.thread.start();
+        } catch (OutOfMemoryError noThread) {
+          dispatchers.remove(added);
+          throw noThread;
+        }
       }
     }
   }
@@ -69,14 +78,16 @@ final class SharedExecutor implements ScheduledExecutorService, Counterparts.Nam
   /** Other nodes may file runs on a new stripe's agenda, and then die. */
   private void followStripes() {
     if (dispatchers.size() < node.stripes() && isGrowing.compareAndSet(false, true)) {
-      new NodeThread(this::grow, "oneheap-agenda-" + name).start();
+      if (!node.health().lastingThread("oneheap-agenda-" + name, this::grow).tryStart()) {
+        isGrowing.set(false);
+      }
     }
   }
 
   private void grow() {
     try {
       serve(agendas.get());
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | OutOfMemoryError e) { // It may only have lacked a thread.
       failures.whileDispatching(e);
     } finally {
       isGrowing.set(false);

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -30,6 +31,7 @@ final class Sheet {
   /** A page that this node has left work on waits this long, so that another may take it. */
   private static final long REST_NANOS = SECONDS.toNanos(3);
 
+  final Ticket ticket;
   final Page page;
   final boolean isOwn;
   final long madeNanos = HeapClock.nanos();
@@ -37,10 +39,14 @@ final class Sheet {
   /** Whether the agenda is known to have had it in this node's claim. */
   volatile boolean isListed;
 
-  private final Ticket ticket;
   private final Deque<Line> lines = new ArrayDeque<>();
   private final Set<Run> runs = new HashSet<>();
   private long leftNanos = Long.MAX_VALUE;
+
+  /** The first run that was left though this node can read it. */
+  private long leftReadableNanos = Long.MAX_VALUE;
+
+  private boolean hasMetUnreadable;
   private boolean isRead;
   private boolean isFilling;
   private boolean isGivenUp;
@@ -61,12 +67,16 @@ final class Sheet {
     return isRead;
   }
 
-  synchronized void read(long[] times) {
+  /** It leaves the runs up to {@code unreadableNanos} to other nodes, without a look. */
+  synchronized void read(long[] times, long unreadableNanos) {
     IntStream.range(0, times.length)
         .mapToObj(number -> new Line(number, times[number]))
         .filter(line -> line.dueNanos >= ticket.fromNanos())
         .sorted(Comparator.comparingLong(Line::dueNanos))
         .forEach(lines::add);
+    while (!lines.isEmpty() && lines.getFirst().dueNanos <= unreadableNanos) {
+      leftNanos = Math.min(leftNanos, lines.remove().dueNanos);
+    }
     isRead = true;
   }
 
@@ -115,6 +125,25 @@ final class Sheet {
   synchronized void leave(Run run) {
     runs.remove(run);
     leftNanos = Math.min(leftNanos, run.dueNanos);
+    hasMetUnreadable |= run.isUnreadable;
+    if (!run.isUnreadable) {
+      leftReadableNanos = Math.min(leftReadableNanos, run.dueNanos);
+    }
+  }
+
+  /** If it has met an unreadable task, returns up to when every run is over or unreadable. */
+  synchronized OptionalLong unreadableThrough() {
+    return hasMetUnreadable && !isOwn
+        ? OptionalLong.of(Math.min(nextNanos(), leftReadableNanos) - 1)
+        : OptionalLong.empty();
+  }
+
+  private long nextNanos() {
+    long next = lines.isEmpty() ? Long.MAX_VALUE : lines.getFirst().dueNanos;
+    for (Run run : runs) {
+      next = Math.min(next, run.dueNanos);
+    }
+    return next;
   }
 
   synchronized Due dueBy(long nowNanos) {
@@ -148,10 +177,7 @@ final class Sheet {
     } else if (lines.isEmpty() && runs.isEmpty() && leftNanos == Long.MAX_VALUE) {
       return null;
     }
-    long next = lines.isEmpty() ? Long.MAX_VALUE : lines.getFirst().dueNanos;
-    for (Run run : runs) {
-      next = Math.min(next, run.dueNanos);
-    }
+    long next = nextNanos();
     long again = Math.max(leftNanos, nowNanos + REST_NANOS);
     return new Ticket(page, Math.min(next, leftNanos), Math.min(next, again));
   }

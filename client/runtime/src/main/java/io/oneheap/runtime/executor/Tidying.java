@@ -46,7 +46,7 @@ final class Tidying {
 
   private long groupNanos;
   private volatile long lastRoundNanos = System.nanoTime();
-  private @Nullable Thread thread;
+  private @Nullable NodeThread thread;
 
   Tidying(String name, Agenda agenda, Workers workers, Failures failures) {
     this.name = name;
@@ -60,8 +60,9 @@ final class Tidying {
     if ((thread == null || !thread.isAlive())
         && System.nanoTime() - lastRoundNanos > BETWEEN_ROUNDS_NANOS
         && agenda.nextNanos() != Long.MAX_VALUE) {
-      thread = new NodeThread(this::goRound, "oneheap-tidying-" + name);
-      thread.start();
+      lastRoundNanos = System.nanoTime(); // In case no thread can be started.
+      thread = node.health().lastingThread("oneheap-tidying-" + name, this::goRound);
+      thread.tryStart();
     }
   }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.oneheap.node.object.NodeThread;
 import io.oneheap.runtime.coordination.HeapClock;
+import io.oneheap.runtime.sharing.Shared;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +46,7 @@ final class Workers {
           Comparator.<Run>comparingLong(run -> run.atNanos).thenComparingLong(run -> run.number));
   private final Map<Thread, Attempt> running = new HashMap<>();
   private int threads;
+  private boolean lacksThread;
   private long added;
   private long lastStartNanos;
 
@@ -80,11 +82,21 @@ final class Workers {
   private void wakeOne() {
     if (threads > running.size()) {
       notify();
-    } else if (threads < MOST_THREADS) {
-      Thread thread = new NodeThread(this::work, "oneheap-task-" + name);
+    } else if (threads < MOST_THREADS && !lacksThread) {
+      NodeThread thread = Shared.node().health().lastingThread("oneheap-task-" + name, this::work);
       thread.setContextClassLoader(loader);
-      thread.start();
-      threads++;
+      lacksThread = !thread.tryStart();
+      threads += lacksThread ? 0 : 1;
+    }
+  }
+
+  /** Tries again to start a thread, if the JVM had none to give. */
+  synchronized void makeUpThreads() {
+    if (lacksThread) {
+      lacksThread = false;
+      if (!queue.isEmpty()) {
+        wakeOne();
+      }
     }
   }
 

@@ -9,7 +9,8 @@
  *
  * <p>Other nodes can take such a run a few seconds later. If none does, the node tries it again
  * after 15 s, then after 1, 4 and 16 minutes, and saves its failure after an hour. A task whose own
- * class the node lacks never starts there, and waits with no limit.
+ * class the node lacks never starts there, and waits with no limit. The node looks at it ever more
+ * rarely, and in the end every 16 minutes.
  *
  * <h2>Tasks</h2>
  *
@@ -31,6 +32,10 @@
  *         periodic task ends
  * <tr><td>Its node dies or loses its lease
  *     <td>Another node repeats it, about 4 s later
+ * <tr><td>Its node dies, and so do three more while they repeat it
+ *     <td>It fails with an {@code IllegalStateException} that says so, since it may be what ends
+ *         them. A node makes only one such third repeat at a time. A JVM that exits in order does
+ *         not count, unless the task has called {@code System.exit}
  * <tr><td>The servers are away, or their store is full
  *     <td>It is repeated until that is over
  * <tr><td>Its batch is refused, or it loses its moment

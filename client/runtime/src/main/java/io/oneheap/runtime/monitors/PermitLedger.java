@@ -7,7 +7,6 @@ import io.oneheap.HeapException;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
-import io.oneheap.node.object.NodeThread;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.Strand;
@@ -49,7 +48,7 @@ public final class PermitLedger {
   public PermitLedger(Handle ledger, String name) {
     this.ledger = ledger;
     this.name = name;
-    keeper = new NodeThread(this::keep, "oneheap-permits-" + name);
+    keeper = node.health().lastingThread("oneheap-permits-" + name, this::keep);
   }
 
   public void start() {

@@ -138,7 +138,7 @@ public final class Agenda {
       for (String node : List.copyOf(lapses.keySet())) {
         if (!node.equals(caller) && requireNonNull(lapses.get(node)) <= nowNanos) {
           lapses.remove(node);
-          requireNonNull(claims.remove(node)).forEach(this::file);
+          requireNonNull(claims.remove(node)).forEach(ticket -> file(ticket.lapsed()));
         }
       }
       noteNextLapse();

@@ -48,6 +48,9 @@ public final class Job<V extends @Nullable Object> implements ScheduledFuture<V>
   /** It rises with each run, and so names the next one. */
   private long dueNanos;
 
+  /** The counted starts of the next run from which no node has returned. */
+  private int openStarts;
+
   public Job(Callable<V> task, long dueNanos) {
     this.task = requireNonNull(task);
     this.dueNanos = dueNanos;
@@ -101,8 +104,22 @@ public final class Job<V extends @Nullable Object> implements ScheduledFuture<V>
     }
   }
 
+  public int openStarts() {
+    return openStarts;
+  }
+
+  /** Counts a start of the run that is due at this time, or with -1 takes one back. */
+  public void countStart(long runNanos, int change) {
+    if (awaitsRun(runNanos)) {
+      openStarts = Math.max(0, openStarts + change);
+    }
+  }
+
   /** Ends a run. A periodic job must then be filed again. */
   public void returned(@Nullable Object result) {
+    if (isPeriodic() && openStarts != 0) {
+      openStarts = 0;
+    }
     if (periodNanos > 0) {
       dueNanos = HeapClock.after(dueNanos, periodNanos);
     } else if (periodNanos < 0) {

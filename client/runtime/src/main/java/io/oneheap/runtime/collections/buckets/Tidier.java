@@ -2,7 +2,6 @@ package io.oneheap.runtime.collections.buckets;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.oneheap.node.object.NodeThread;
 import io.oneheap.runtime.sharing.Shared;
 import java.time.Duration;
 import java.util.Set;
@@ -34,15 +33,13 @@ public final class Tidier {
 
   /** Has rounds run until all is done. */
   void start() {
-    if (DUE.add(this)) {
-      startWorker();
-    }
+    DUE.add(this);
+    startWorker();
   }
 
   private static synchronized void startWorker() {
     if (!isWorking) {
-      new NodeThread(Tidier::work, "oneheap-tidier").start();
-      isWorking = true;
+      isWorking = Shared.node().health().lastingThread("oneheap-tidier", Tidier::work).tryStart();
     }
   }
 
@@ -69,6 +66,9 @@ public final class Tidier {
 
   /** Waits a while for the work that is left, before the node leaves the heap. */
   public static synchronized void finish() {
+    if (!DUE.isEmpty()) {
+      startWorker();
+    }
     long endNanos = System.nanoTime() + EXIT_LIMIT.toNanos();
     try {
       while (isWorking && endNanos - System.nanoTime() > 0) {

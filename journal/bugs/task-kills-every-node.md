@@ -1,0 +1,8 @@
+# One task ended every node in turn (fixed)
+
+- **Found by:** an independent, model-run test of faults that users of other systems have reported.
+- **Showed:** a task that needed more memory than a node had ended eight nodes in 33 s, and went on after their restarts.
+- **Cause:** nothing saved counted a run's starts.
+- **Fix:** a lapsed claim marks its pages' tickets. Their runs [count each start in the job](../decisions/harmful-tasks.md), and fail after three that were lost. So such a task costs four nodes.
+- **Cost:** one more batch for each run of such a page that is not shipped. A long task fails if four nodes in turn are killed under it, whatever kills them. Nodes of 0.3.0 neither mark nor count.
+- **Test:** `HarmfulTasksIT.aTaskThatEndsItsJvmFailsAfterFourNodes_andAnOrderlyExitDoesNotCount`.
