@@ -209,16 +209,12 @@ abstract class MendCommand extends LookCommand {
       return lockName == null ? List.of(cell.holder()) : List.of();
     }
     long id = resolve(browser, lock);
-    if (Ids.isMortal(id)) {
-      String type =
-          browser
-              .cells(id, 0)
-              .orElseThrow(() -> failure("The heap has no object %s.", lock))
-              .type();
-      if (type.equals(Semaphore.class.getName())) {
-        throw failure(
-            "%s is a Semaphore, and this command cannot take a permit. Nothing was changed.", lock);
-      }
+    Browser.Cells object = Ids.isMortal(id) ? browser.cells(id, 0).orElse(null) : null;
+    if (Ids.isMortal(id) && object == null) {
+      throw failure("The heap has no object %s.", lock);
+    } else if (object != null && object.type().equals(Semaphore.class.getName())) {
+      throw failure(
+          "%s is a Semaphore, and this command cannot take a permit. Nothing was changed.", lock);
     }
     return browser.locksOf(id).stream().filter(each -> each == id || !Ids.isGuard(each)).toList();
   }
