@@ -62,7 +62,7 @@ public final class AdditionWeaver {
               ATOMIC + "LongAdder\\.(add|increment|decrement)\\(.*",
               ATOMIC + "Atomic(Integer|Long)\\.getAnd(Add|Increment|Decrement)\\(.*",
               ATOMIC + "Atomic(Integer|Long)\\.(add|increment|decrement)AndGet\\(.*",
-              ATOMIC + "Atomic(Integer|Long|Boolean|Reference)\\.(set\\w*|lazySet)\\(.*",
+              ATOMIC + "Atomic(Integer|Long|Boolean|Reference)\\.(set\\w*|lazySet|getAndSet)\\(.*",
               "(Collection|Queue|Deque|concurrent/\\w+(Queue|Deque))"
                   + "\\.(push|(add|offer|put)(First|Last)?)"
                   + OF_ONE_OBJECT,

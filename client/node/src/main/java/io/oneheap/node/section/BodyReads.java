@@ -8,26 +8,18 @@ import io.oneheap.protocol.Mode;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an atomic body has read under locks that it gave back at once. The first read of each place
  * counts, since the body may still be using that value. But a body may look first, and then take a
  * lock and read again. While it is inside that lock, its first read there counts instead. Only the
- * strand's own thread uses this.
+ * strand's own thread uses this, apart from what is marked for its tasks.
  */
 public final class BodyReads {
-  /**
-   * A collection with one lock, as the body first read it, and as it then locked it to write.
-   *
-   * @param writeLocks how many the strand had at that read
-   */
-  public record Whole(Slots read, int writeLocks, @Nullable Slots locked) {}
-
   /** The read that counts for a place. */
   private static final class Read {
     long digest;
@@ -38,6 +30,9 @@ public final class BodyReads {
     /** Set if this has replaced a read of another value. It then counts only inside this lock. */
     @Nullable Handle under;
 
+    /** Set if the body has removed a changed value without seeing it. */
+    boolean isDropped;
+
     Read(long digest, int writeLocks) {
       this.digest = digest;
       this.writeLocks = writeLocks;
@@ -46,10 +41,31 @@ public final class BodyReads {
 
   private final Strand strand;
   private @Nullable Long2ObjectMap<Read> reads;
-  private @Nullable Map<Handle, Whole> wholes;
+  private @Nullable Map<Handle, EntryReads> collections;
+
+  /** The digests that its tasks have first seen, by place. Null until it hands one over. */
+  private @Nullable Map<Long, Long> ofTasks;
 
   BodyReads(Strand strand) {
     this.strand = strand;
+  }
+
+  /** Precedes handing a task over. */
+  void openToTasks() {
+    if (ofTasks == null) {
+      ofTasks = new ConcurrentHashMap<>();
+      collections = collections != null ? collections : new ConcurrentHashMap<>();
+    }
+  }
+
+  /** Does {@link #saw} on a task's thread. */
+  public void taskSaw(long id, int slot, long digest) {
+    requireNonNull(ofTasks).putIfAbsent(placeOf(id, slot), digest);
+  }
+
+  /** Does {@link #sawEntry} on a task's thread. */
+  public void taskSawEntry(Handle collection, Slots version, Object key) {
+    notesOf(collection).saw(version, key, false, 0);
   }
 
   public void saw(long id, int slot, long digest) {
@@ -68,8 +84,7 @@ public final class BodyReads {
   /** Follows a later read that gives the program the value. {@code ownLock} is the place's. */
   public void sawAgain(long id, int slot, LongSupplier digest, long ownLock) {
     Read read = readOf(id, slot);
-    // A shipped body's locks are its run's. It goes back to its caller if it is refused.
-    if (read == null || read.writeLocks >= strand.holds.writeCount() || strand.shipped != null) {
+    if (read == null || read.writeLocks >= strand.holds.writeCount()) {
       return;
     }
     long present = digest.getAsLong();
@@ -77,7 +92,7 @@ public final class BodyReads {
       read.writeLocks = strand.holds.writeCount();
       return;
     }
-    Handle lock = outermostLockAfter(read.writeLocks, ownLock);
+    Handle lock = furtherLock(read.writeLocks, strand.holds.writeCount(), ownLock);
     if (lock != null) {
       read.digest = present;
       read.under = lock;
@@ -85,10 +100,19 @@ public final class BodyReads {
     }
   }
 
-  private @Nullable Handle outermostLockAfter(int writeLocks, long except) {
+  /**
+   * Returns the outermost lock that the program is inside, of those taken between two reads. The
+   * body had {@code from} write locks at one, and {@code to} at the other.
+   */
+  @Nullable Handle furtherLock(int from, int to, long except) {
+    // A shipped body's locks are its run's. It goes back to its caller if it is refused.
+    if (to <= from || strand.shipped != null) {
+      return null;
+    }
     return strand.holds.all().stream()
         .filter(hold -> hold.mode == Mode.WRITE)
-        .skip(writeLocks)
+        .limit(to)
+        .skip(from)
         .map(hold -> hold.lock.handle)
         .filter(lock -> lock.id() != except && isInside(lock))
         .findFirst()
@@ -107,53 +131,49 @@ public final class BodyReads {
     return read != null && (read.digest != digest || (read.under != null && !isInside(read.under)));
   }
 
+  /** Notes that the body removes a place's changed value, without seeing it. */
+  public void dropped(long id, int slot) {
+    requireNonNull(readOf(id, slot)).isDropped = true;
+  }
+
+  public boolean hasDropped(long id, int slot) {
+    Read read = readOf(id, slot);
+    return read != null && read.isDropped;
+  }
+
   public void forget(long id, int slot) {
     if (reads != null) {
       reads.remove(placeOf(id, slot));
     }
+    if (ofTasks != null) {
+      ofTasks.remove(placeOf(id, slot));
+    }
   }
 
+  /** A task's read counts as one that came before all the body's locks. */
   private @Nullable Read readOf(long id, int slot) {
+    Long ofTask = ofTasks == null ? null : ofTasks.get(placeOf(id, slot));
+    if (ofTask != null) {
+      saw(id, slot, ofTask, 0);
+    }
     return reads == null ? null : reads.get(placeOf(id, slot));
   }
 
-  public void sawWhole(Handle collection, Slots version) {
-    wholes = wholes != null ? wholes : new HashMap<>();
-    wholes.putIfAbsent(collection, new Whole(version, strand.holds.writeCount(), null));
+  /** Follows a read of a skip list or a copy-on-write list. */
+  public void sawEntry(Handle collection, Slots version, Object key, boolean givesValue) {
+    notesOf(collection).saw(version, key, givesValue, strand.holds.writeCount());
   }
 
-  /** Tells whether the body has taken a write lock since it first read such a collection. */
-  public boolean hasLockedSince(Handle collection) {
-    Whole whole = whole(collection);
-    return whole != null && whole.writeLocks < strand.holds.writeCount();
-  }
-
-  /** Does {@link #sawAgain} for one entry of a collection that the body has read. */
-  public void sawEntryAgain(
-      Handle collection, int entry, ToLongFunction<Slots> digest, Slots version, long ownLock) {
-    Whole whole = requireNonNull(whole(collection));
-    if (!hasRead(collection.id(), entry)) {
-      saw(collection.id(), entry, digest.applyAsLong(whole.read), whole.writeLocks);
+  private EntryReads notesOf(Handle collection) {
+    if (collections == null) {
+      collections = new ConcurrentHashMap<>();
     }
-    sawAgain(collection.id(), entry, () -> digest.applyAsLong(version), ownLock);
+    return collections.computeIfAbsent(collection, any -> new EntryReads(this));
   }
 
-  /** Tells whether a later read has found this value, under a lock that the program is still in. */
-  public boolean hasSeenAgain(long id, int slot, long digest) {
-    Read read = readOf(id, slot);
-    return read != null && read.under != null && !hasChanged(id, slot, digest);
-  }
-
-  /** Follows taking the write lock of a collection that the body has read and not yet changed. */
-  public void locked(Handle collection, Slots version) {
-    if (wholes != null) {
-      wholes.computeIfPresent(
-          collection, (same, whole) -> new Whole(whole.read, whole.writeLocks, version));
-    }
-  }
-
-  public @Nullable Whole whole(Handle collection) {
-    return wholes == null ? null : wholes.get(collection);
+  /** Returns null unless the body has read such a collection. */
+  public @Nullable EntryReads of(Handle collection) {
+    return collections == null ? null : collections.get(collection);
   }
 
   private static long placeOf(long id, int slot) {

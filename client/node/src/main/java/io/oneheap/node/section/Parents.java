@@ -29,6 +29,9 @@ public final class Parents {
 
     /** Whether one of them has been refused, because those were lost. */
     private volatile boolean hasBeenRefused;
+
+    /** Those of the atomic body that has handed the task over. */
+    private @Nullable BodyReads bodyReads;
   }
 
   /** Joins a task to a parent. */
@@ -56,6 +59,10 @@ public final class Parents {
     public static Link ofAtomicBody(Parent parent) {
       Family family = new Family();
       family.read = parent.drafts();
+      family.bodyReads = Objects.requireNonNull(parent.strand()).section.bodyReads;
+      if (family.bodyReads != null) {
+        family.bodyReads.openToTasks();
+      }
       return new Link(parent, family, true);
     }
 
@@ -244,6 +251,17 @@ public final class Parents {
   private @Nullable Strand strandOf(Link link) {
     Strand parent = link.parent.strand();
     return parent == task ? null : parent;
+  }
+
+  /** Returns the reads of the open atomic body whose task this is, if there is one. */
+  public @Nullable BodyReads bodyReads() {
+    List<Link> all = links;
+    for (int i = 0; i < all.size(); i++) {
+      if (all.get(i).family.bodyReads != null && strandOf(all.get(i)) != null) {
+        return all.get(i).family.bodyReads;
+      }
+    }
+    return null;
   }
 
   public boolean keep(Handle lock) {

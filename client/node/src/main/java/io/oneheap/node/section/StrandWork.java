@@ -51,6 +51,11 @@ public final class StrandWork {
     return strand.section.bodyReads;
   }
 
+  /** Returns null unless the strand runs a task of an atomic body that is still open. */
+  public @Nullable BodyReads parentsBodyReads() {
+    return strand.parents.bodyReads();
+  }
+
   /** Runs an atomic body, and notes its reads unless an outer one does. */
   public <T extends @Nullable Object> T notingReads(Supplier<T> body) {
     BodyReads outer = strand.section.bodyReads;

@@ -8,13 +8,16 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.sharing.Additions;
+import io.oneheap.runtime.sharing.BodyOverwrites;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Identities;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Seals;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,24 +61,34 @@ public final class AtomicHooks {
   public static @Nullable Object call(@Nullable Object[] call) {
     Object atomic = requireNonNull(call[0]);
     boolean ranLocally = (Boolean) requireNonNull(call[1]);
-    String method = (String) requireNonNull(call[2]);
+    String called = (String) requireNonNull(call[2]);
     AtomicKind<?> kind = AtomicCatalog.kindOfInstance(atomic);
-    if (ranLocally && !kind.onlyReads(method)) {
+    if (ranLocally && !kind.onlyReads(called)) {
       throw new UnshareableException(
           ("This thread called %s on a %s while another was sharing it, and the change may be"
                   + " lost. Share an object before other threads use it.")
-              .formatted(method, kind.name()));
+              .formatted(called, kind.name()));
     }
     Handle handle = requireNonNull(Shared.handleByIdentity(atomic));
-    if (!kind.onlyReads(method)
-        && Additions.isResultUnused(handle)
-        && Additions.mayDefer(ExplicitHolds.latest() != null)) {
+    boolean isUnused = !kind.onlyReads(called) && Additions.isResultUnused(handle);
+    // Where writes are judged, a swap whose result is unused is a set.
+    boolean isSet =
+        isUnused
+            && called.equals("getAndSet")
+            && (Places.takeSwap(handle) || BodyOverwrites.isInBody());
+    String method = isSet ? "set" : called;
+    Object unused = atomic instanceof AtomicBoolean ? (Object) false : (Object) 0;
+    if (isUnused && Additions.mayDefer(ExplicitHolds.latest() != null)) {
       Seals.breakOpen();
       AtomicKind.Step step = kind.addition(handle, method, call[3]);
       Additions.defer(step.lock(), () -> write(step.call()), kind.name(), call[3]);
-      return 0;
+      return unused;
     }
     Additions.save();
+    if (isSet) {
+      write(() -> kind.call(handle, method, call[3], null));
+      return unused;
+    }
     return kind.onlyReads(method)
         ? kind.call(handle, method, call[3], call[4])
         : write(() -> kind.call(handle, method, call[3], call[4]));

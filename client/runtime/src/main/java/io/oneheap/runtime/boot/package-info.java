@@ -22,12 +22,14 @@
  *       locks in opposite orders can deadlock, as nested {@code synchronized} can.
  *   <li>A read of a concurrent collection, an atomic or a volatile field keeps no lock. So a plain
  *       write there throws {@code BatchRefusedException} if the value is not the one that the body
- *       first read. That is a {@code put}, {@code putAll}, {@code replace(key, value)}, {@code
- *       setValue} or {@code set}, or an assignment, unless the body has changed that value in some
- *       other way before. If the body takes a further shared lock and gets the value again, that
- *       read counts instead while it is inside the lock. The first read of a skip list or a
- *       copy-on-write list counts for all its entries, and only {@code get} reads one again. The
- *       reads of the body's tasks do not count.
+ *       or one of its tasks first read. That is a {@code put}, {@code putAll}, {@code replace(key,
+ *       value)}, {@code setValue} or {@code set}, an assignment, a {@code getAndSet} whose result
+ *       is unused, or a call whose lambda ignores the old value. It does not throw if the body has
+ *       got the value by changing it, as by {@code remove}. After a removal whose result is unused,
+ *       any store there throws. If the body takes a further shared lock and gets the value again,
+ *       that read counts instead while it is inside the lock.
+ *   <li>In a skip list, a size, a walk or a search for a neighbour also counts as a read of which
+ *       keys there are. A walk or a search of a copy-on-write list reads all its elements.
  *   <li>A body that keeps a read lock may go on to take its write lock, and passes the writers that
  *       wait. It cannot pass another call of {@code atomically} that lists the lock or does the
  *       same, nor a writer of release 0.2.0 or older. It then throws {@code UnshareableException}

@@ -1,6 +1,8 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.node.object.Handle;
+import java.util.Collection;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +35,23 @@ public final class BlindFunctions {
     }
   }
 
-  /** Always false unless the thread has read something under an unshared lock. */
+  /** Always false unless the thread's writes {@link #areJudged}. */
   public static boolean ignores(@Nullable Object function, int parameter) {
     return function != null
-        && Places.areNoted()
+        && areJudged()
         && (IGNORED.get(function.getClass())[0] & parameter) != 0;
+  }
+
+  /** Tells whether the thread is in an atomic body, or has read under an unshared lock. */
+  public static boolean areJudged() {
+    return Places.areNoted() || BodyOverwrites.isInBody();
+  }
+
+  /** Returns a map's keys for {@code replaceAll}. That is no read of values which it ignores. */
+  public static <K> Collection<K> keysFor(Object function, Collection<K> keys) {
+    return BodyOverwrites.isInBody() && ignores(function, SECOND)
+        ? BodyOverwrites.unnoted(() -> List.copyOf(keys))
+        : keys;
   }
 
   /** Makes a map's call that reads a key, and passes its value to a function's parameter. */

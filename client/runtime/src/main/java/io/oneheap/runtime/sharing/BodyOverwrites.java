@@ -6,15 +6,15 @@ import io.oneheap.node.section.BodyReads;
 import io.oneheap.node.section.SeenValues;
 import io.oneheap.node.section.Strand;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses an atomic body's plain {@code put} or {@code set} over a value that has changed since the
  * body read it. Such a read keeps no lock: two bodies that had kept theirs would wait for each
- * other to write. Once a body has changed a place, it has that lock to its end, and needs no more
- * checks. Outside a body all of this does nothing. Not for programs.
+ * other to write. Once a body has changed a place, it has that lock to its end. {@link
+ * EntryOverwrites} does the same for skip lists and copy-on-write lists. Outside a body all of this
+ * does nothing. Not for programs.
  */
 public final class BodyOverwrites {
   /** A bucket stands for its key. */
@@ -26,6 +26,16 @@ public final class BodyOverwrites {
     BodyReads reads = strand.work().bodyReads();
     if (reads != null && !reads.hasRead(bucket, WHOLE_BUCKET)) {
       reads.saw(bucket, WHOLE_BUCKET, digestOfBucket(version));
+    } else if (reads == null && strand.work().parentsBodyReads() != null) {
+      taskSaw(strand, Shared.node().handle(bucket), bucket, WHOLE_BUCKET, digestOfBucket(version));
+    }
+  }
+
+  /** What the body has written itself is no read of another thread's value. */
+  private static void taskSaw(Strand task, Handle lock, long id, int slot, long digest) {
+    BodyReads reads = task.work().parentsBodyReads();
+    if (reads != null && !Shared.node().lookUps.isKeptByParent(task, lock)) {
+      reads.taskSaw(id, slot, digest);
     }
   }
 
@@ -37,14 +47,31 @@ public final class BodyOverwrites {
     }
   }
 
-  /** Precedes a {@code put}, under the bucket's lock. */
-  public static void beforePut(Strand strand, Handle bucket, Slots present, String map) {
+  public static boolean isInBody() {
+    return Shared.node().strand().work().bodyReads() != null;
+  }
+
+  /** Precedes a store, under the bucket's lock. A plain one ignores the present value. */
+  public static void beforeStore(
+      Strand strand, Handle bucket, Slots present, boolean isPlain, String map) {
     if (hasRead(strand, bucket)
-        && !strand.locks().keep(bucket)
-        && !strand.work().hasDraftOf(bucket)
-        && readsOf(strand).hasChanged(bucket.id(), WHOLE_BUCKET, digestOfBucket(present))) {
-      throw Shared.node().blocks.refuseOverwrite(strand, "a key of a " + map);
+        && (readsOf(strand).hasDropped(bucket.id(), WHOLE_BUCKET)
+            || (isPlain && hasMissed(strand, bucket, present)))) {
+      throw Shared.node().blocks.refuseOverwrite(strand, bucket, "a key of a " + map);
     }
+  }
+
+  /** Precedes a removal that does not give the program the value, and so excuses no later store. */
+  public static void beforeDrop(Strand strand, Handle bucket, Slots present) {
+    if (hasRead(strand, bucket) && hasMissed(strand, bucket, present)) {
+      readsOf(strand).dropped(bucket.id(), WHOLE_BUCKET);
+    }
+  }
+
+  private static boolean hasMissed(Strand strand, Handle bucket, Slots present) {
+    return !strand.locks().keep(bucket)
+        && !strand.work().hasDraftOf(bucket)
+        && readsOf(strand).hasChanged(bucket.id(), WHOLE_BUCKET, digestOfBucket(present));
   }
 
   public static boolean hasRead(Strand strand, Handle bucket) {
@@ -69,7 +96,10 @@ public final class BodyOverwrites {
   public static Slots sawSlot(Handle object, Slots version, int slot) {
     Strand strand = Shared.node().strand();
     BodyReads reads = strand.work().bodyReads();
-    if (reads == null || strand.work().hasDraftOf(object, slot)) {
+    if (reads == null && strand.work().parentsBodyReads() != null) {
+      Handle guard = Shared.node().guardOf(object);
+      taskSaw(strand, guard, object.id(), slot, SeenValues.digest(version, slot));
+    } else if (reads == null || strand.work().hasDraftOf(object, slot)) {
       return version;
     } else if (reads.hasRead(object.id(), slot)) {
       long guard = Shared.node().guardOf(object).id();
@@ -88,65 +118,7 @@ public final class BodyOverwrites {
         && !strand.work().hasDraftOf(object, slot)
         && reads.hasChanged(
             object.id(), slot, SeenValues.digest(Shared.node().read(strand, object), slot))) {
-      throw Shared.node().blocks.refuseOverwrite(strand, what);
-    }
-  }
-
-  /** Follows any read of a skip list or a copy-on-write list, which counts for all its entries. */
-  public static void sawWhole(Strand strand, Handle collection, Slots version) {
-    BodyReads reads = strand.work().bodyReads();
-    if (reads != null && !strand.work().hasDraftOf(collection)) {
-      reads.sawWhole(collection, version);
-    }
-  }
-
-  /** Follows such a read that gives the program the value at one key or index. */
-  public static void gotEntry(
-      Handle collection, Slots version, Object key, Function<Slots, @Nullable Object> entry) {
-    BodyReads reads = Shared.node().strand().work().bodyReads();
-    if (reads != null && reads.hasLockedSince(collection)) {
-      reads.sawEntryAgain(
-          collection,
-          placeOf(key),
-          each -> Places.<Long>unnoted(() -> SeenValues.digest(entry.apply(each))),
-          version,
-          Shared.node().guardOf(collection).id());
-    }
-  }
-
-  private static int placeOf(Object key) {
-    return Long.hashCode(SeenValues.digest(key));
-  }
-
-  /** Follows taking such a collection's write lock. */
-  public static void lockedWhole(Strand strand, Handle collection) {
-    BodyReads reads = strand.work().bodyReads();
-    if (reads != null && reads.whole(collection) != null && !strand.work().hasDraftOf(collection)) {
-      reads.locked(collection, Shared.node().read(strand, collection));
-    }
-  }
-
-  /** Precedes a {@code put} or {@code set} there. {@code entry} finds the stored value, or null. */
-  public static void beforeOverwrite(
-      Handle collection, Object key, Function<Slots, @Nullable Object> entry, String name) {
-    Strand strand = Shared.node().strand();
-    BodyReads reads = strand.work().bodyReads();
-    BodyReads.Whole whole = reads == null ? null : reads.whole(collection);
-    Slots locked = whole == null ? null : whole.locked();
-    if (whole == null || locked == null || locked == whole.read()) {
-      return;
-    }
-    boolean isMissed =
-        Places.unnoted(
-            () -> {
-              Object found = entry.apply(locked);
-              return !Objects.equals(found, entry.apply(whole.read()))
-                  && Objects.equals(found, entry.apply(Shared.node().read(strand, collection)))
-                  && !readsOf(strand)
-                      .hasSeenAgain(collection.id(), placeOf(key), SeenValues.digest(found));
-            });
-    if (isMissed) {
-      throw Shared.node().blocks.refuseOverwrite(strand, "an entry of a " + name);
+      throw Shared.node().blocks.refuseOverwrite(strand, Shared.node().guardOf(object), what);
     }
   }
 

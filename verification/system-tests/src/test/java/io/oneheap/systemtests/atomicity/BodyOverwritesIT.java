@@ -1,5 +1,6 @@
 package io.oneheap.systemtests.atomicity;
 
+import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -44,7 +45,7 @@ class BodyOverwritesIT {
     int sold;
   }
 
-  static final class Points {
+  static final class Points implements Cloneable {
     final Train east = new Train();
     final Train west = new Train();
     final Map<String, Integer> hashed = new ConcurrentHashMap<>(Map.of("pat", 0));
@@ -56,6 +57,14 @@ class BodyOverwritesIT {
     volatile int neighbour;
     final Lock lock = new ReentrantLock();
     final ReadWriteLock readWrite = new ReentrantReadWriteLock();
+
+    Points copy() {
+      try {
+        return (Points) clone();
+      } catch (CloneNotSupportedException e) {
+        throw new IllegalStateException(e);
+      }
+    }
   }
 
   interface Read extends Serializable {
@@ -128,6 +137,34 @@ class BodyOverwritesIT {
         it -> it.listed.get(0),
         (it, value) -> it.listed.set(0, Math.min(value, it.listed.get(0) + 10))),
     COPY_ON_WRITE_LIST(it -> it.listed.get(0), (it, value) -> it.listed.set(0, value)),
+    AFTER_A_REMOVAL(it -> it.hashed.get("pat"), (it, value) -> removeAndPut(it.hashed, value)),
+    AFTER_A_CLEAR(it -> it.hashed.get("pat"), (it, value) -> clearAndAdd(it.hashed, value)),
+    BLIND_FUNCTION(
+        it -> it.hashed.get("pat"), (it, value) -> it.hashed.compute("pat", (key, old) -> value)),
+    BLIND_REPLACE_ALL(
+        it -> it.hashed.get("pat"), (it, value) -> it.hashed.replaceAll((key, old) -> value)),
+    READ_BY_A_TASK(
+        it -> supplyAsync(() -> it.hashed.get("pat")).join(),
+        (it, value) -> it.hashed.put("pat", value)),
+    SKIP_LIST_AFTER_A_REMOVAL(
+        it -> it.sorted.get("pat"), (it, value) -> removeAndPut(it.sorted, value)),
+    SKIP_LIST_AFTER_A_CLEAR(
+        it -> it.sorted.get("pat"), (it, value) -> clearAndAdd(it.sorted, value)),
+    SKIP_LIST_BLIND_FUNCTION(
+        it -> it.sorted.get("pat"), (it, value) -> it.sorted.compute("pat", (key, old) -> value)),
+    SKIP_LIST_AFTER_A_WALK(
+        it -> it.sorted.values().iterator().next(), (it, value) -> it.sorted.put("pat", value)),
+    SKIP_LIST_AFTER_ITS_SIZE(
+        it -> it.sorted.size() == 1 ? 0 : it.sorted.get("sam"),
+        (it, value) -> it.sorted.put("sam", value)),
+    SKIP_LIST_READ_BY_A_TASK(
+        it -> supplyAsync(() -> it.sorted.get("pat")).join(),
+        (it, value) -> it.sorted.put("pat", value)),
+    UNUSED_SWAP(it -> it.number.get(), (it, value) -> it.number.getAndSet(value)),
+    BLIND_UPDATE(it -> it.number.get(), (it, value) -> it.number.updateAndGet(old -> value)),
+    VOLATILE_READ_BY_A_TASK(
+        it -> supplyAsync(() -> it.field).join(), (it, value) -> it.field = value),
+    VOLATILE_OF_A_CLONE(it -> it.copy().field, (it, value) -> it.field = value),
     NUMBER(it -> it.number.get(), (it, value) -> it.number.set(value)),
     REFERENCE(it -> Integer.parseInt(it.text.get()), (it, value) -> it.text.lazySet("" + value)),
     VOLATILE(it -> it.field, (it, value) -> it.field = value);
@@ -139,6 +176,16 @@ class BodyOverwritesIT {
       this.read = read;
       this.write = write;
     }
+  }
+
+  private static void removeAndPut(Map<String, Integer> map, int value) {
+    map.remove("pat");
+    map.put("pat", value);
+  }
+
+  private static void clearAndAdd(Map<String, Integer> map, int value) {
+    map.clear();
+    map.putIfAbsent("pat", value);
   }
 
   /** Each follows the read and the change of a plain kind, and leaves this value there. */
@@ -198,11 +245,35 @@ class BodyOverwritesIT {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"PUT", "REPLACE", "SKIP_LIST", "NUMBER", "VOLATILE"})
+  @EnumSource(
+      names = {
+        "PUT",
+        "REPLACE",
+        "SKIP_LIST",
+        "NUMBER",
+        "VOLATILE",
+        "AFTER_A_REMOVAL",
+        "BLIND_REPLACE_ALL",
+        "SKIP_LIST_AFTER_A_REMOVAL"
+      })
   void soIsAPlainWriteWithNoReadBeforeIt(Plain kind) {
     String name = UUID.randomUUID().toString();
     race(name, other, kind, any -> 4, kind.write);
     assertThat(stateOf(name, kind)).containsExactly(1, 5);
+  }
+
+  @Test
+  void andOneAfterReadsOfOtherEntries() {
+    String name = UUID.randomUUID().toString();
+    Read others = it -> it.sorted.getOrDefault("ann", 3) + it.sorted.size();
+    race(name, other, Plain.SKIP_LIST, others, Plain.SKIP_LIST.write);
+    assertThat(stateOf(name, Plain.SKIP_LIST)).containsExactly(1, 5);
+
+    String listed = UUID.randomUUID().toString();
+    Plain list = Plain.COPY_ON_WRITE_LIST;
+    one.run(heap -> points(heap, listed).listed.add(2));
+    race(listed, other, list, it -> it.listed.get(1) + it.listed.size(), list.write);
+    assertThat(stateOf(listed, list)).containsExactly(1, 5);
   }
 
   enum Inner {

@@ -195,6 +195,6 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
 
   @Override
   public void remove() {
-    map.remove(key());
+    map.removeKey(key());
   }
 }

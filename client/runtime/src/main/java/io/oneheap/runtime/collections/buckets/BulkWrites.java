@@ -82,7 +82,7 @@ final class BulkWrites<K, V> {
     long[] buckets = new long[pairs.length / 2];
     List<@Nullable Object[]> stored = new ArrayList<>();
     for (int i = 0; i < pairs.length; i += 2) {
-      buckets[i / 2] = map.bucketToWrite(requireNonNull(pairs[i]));
+      buckets[i / 2] = map.store.bucketToWrite(requireNonNull(pairs[i]));
       @Nullable Object[] pair = {pairs[i], pairs[i + 1]};
       stored.add(Shared.encodeAll(pair, Ids.partition(buckets[i / 2]), contents.name()));
     }
@@ -93,7 +93,7 @@ final class BulkWrites<K, V> {
           buckets,
           (i, bucket, version) -> {
             Object key = requireNonNull(pairs[2 * i]);
-            BodyOverwrites.beforePut(strand, bucket, version, contents.name());
+            BodyOverwrites.beforeStore(strand, bucket, version, true, contents.name());
             int entry = map.find(version, key);
             Runnable writes =
                 entry == ABSENT
@@ -136,6 +136,7 @@ final class BulkWrites<K, V> {
         strand,
         buckets,
         (i, bucket, version) -> {
+          BodyOverwrites.beforeDrop(strand, bucket, version);
           int[] entries = table.entries(version);
           for (int last = entries.length - 1; last >= 0; last--) {
             int entry = entries[last];
@@ -219,12 +220,15 @@ final class BulkWrites<K, V> {
     boolean[] found = {false};
     table.writeAll(
         strand,
-        removals.stream().mapToLong(removal -> map.bucketToWrite(removal.key())).toArray(),
+        removals.stream().mapToLong(removal -> map.store.bucketToWrite(removal.key())).toArray(),
         (i, bucket, version) -> {
           Object value = removals.get(i).value();
           int entry = map.find(version, removals.get(i).key());
           if (entry != ABSENT
               && (value == null || value.equals(contents.get(version, entry + VALUE)))) {
+            if (value == null) {
+              BodyOverwrites.beforeDrop(strand, bucket, version);
+            }
             map.texts.removing(
                 strand, removals.get(i).key(), () -> table.remove(strand, bucket, entry));
             found[0] = true;

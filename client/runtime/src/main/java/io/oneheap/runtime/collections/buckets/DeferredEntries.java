@@ -52,9 +52,9 @@ final class DeferredEntries {
     return true;
   }
 
-  /** A program may well change a key once it has removed that. */
+  /** The result is unused. A program may well change a key once it has removed that. */
   static boolean remove(BucketMap<?, ?> map, @Nullable Object key, Runnable remove) {
-    if (!Additions.isResultUnused(map.contents.handle()) || key == null) {
+    if (key == null) {
       return false;
     } else if (!Additions.areWaiting() && map.hasNothingToRemove(key)) {
       return true;

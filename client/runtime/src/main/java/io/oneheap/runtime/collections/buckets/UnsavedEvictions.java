@@ -37,7 +37,7 @@ public final class UnsavedEvictions {
     if (!node.strand().isAtomic()) {
       return;
     }
-    long bucket = map.bucketToWrite(key);
+    long bucket = map.store.bucketToWrite(key);
     keepUntilSaved(partitionsLock(bucket));
     keepUntilSaved(keysLock(bucket));
     Strand apart = node.newStrand();
@@ -103,7 +103,7 @@ public final class UnsavedEvictions {
     return warnings.find(version, any -> true);
   }
 
-  /** Unlike {@link BucketMap#bucketToWrite}, it shares no key. */
+  /** Unlike {@link EntryStore#bucketToWrite}, it shares no key. */
   private long bucketOf(Object key) {
     return map.table.bucketId(KeyHash.of(key));
   }

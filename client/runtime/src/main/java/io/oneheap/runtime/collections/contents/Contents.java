@@ -13,7 +13,7 @@ import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.Additions;
-import io.oneheap.runtime.sharing.BodyOverwrites;
+import io.oneheap.runtime.sharing.EntryOverwrites;
 import io.oneheap.runtime.sharing.NodeWideState;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
@@ -166,17 +166,14 @@ public final class Contents {
   /** Returns the latest version of a collection that has a lock of its own. */
   public Slots readGuarded() {
     Additions.save();
-    Strand strand = node().strand();
-    Slots version = node().lookUps.readGuarded(strand, handle);
-    BodyOverwrites.sawWhole(strand, handle, version);
-    return version;
+    return node().lookUps.readGuarded(node().strand(), handle);
   }
 
   public <T extends @Nullable Object> T changeGuarded(Supplier<T> change) {
     return this.<T>guarded(
         Mode.WRITE,
         () -> {
-          BodyOverwrites.lockedWhole(node().strand(), handle);
+          EntryOverwrites.locked(handle);
           return change.get();
         });
   }

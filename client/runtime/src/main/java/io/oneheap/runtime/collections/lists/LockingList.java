@@ -1,6 +1,7 @@
 package io.oneheap.runtime.collections.lists;
 
 import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.EntryReads.Many;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.Backing;
@@ -8,6 +9,7 @@ import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.DeferredChanges;
 import io.oneheap.runtime.collections.contents.ReflectiveCalls;
 import io.oneheap.runtime.collections.contents.SharedSpliterator;
+import io.oneheap.runtime.sharing.EntryOverwrites;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -64,6 +66,7 @@ public final class LockingList<E extends @Nullable Object> extends OneMomentList
 
   private List<E> now() {
     Slots version = contents().readGuarded();
+    EntryOverwrites.saw(contents().handle(), version, Many.ALL, false);
     return Collections.unmodifiableList(directed(range.elementsOf(version)));
   }
 
@@ -81,7 +84,7 @@ public final class LockingList<E extends @Nullable Object> extends OneMomentList
 
   @Override
   public int size() {
-    return now().size();
+    return range.elementsOf(contents().readGuarded()).size();
   }
 
   @Override
@@ -94,20 +97,22 @@ public final class LockingList<E extends @Nullable Object> extends OneMomentList
   }
 
   public E getFirst() {
-    return nowNotEmpty().get(0);
+    return atEnd(backwards);
   }
 
   public E getLast() {
-    List<E> now = nowNotEmpty();
-    return now.get(now.size() - 1);
+    return atEnd(!backwards);
   }
 
-  private List<E> nowNotEmpty() {
-    List<E> now = now();
+  private E atEnd(boolean isLast) {
+    Slots version = contents().readGuarded();
+    List<E> now = range.elementsOf(version);
     if (now.isEmpty()) {
       throw new NoSuchElementException();
     }
-    return now;
+    int index = isLast ? now.size() - 1 : 0;
+    range.gotInBody(version, index);
+    return now.get(index);
   }
 
   @Override

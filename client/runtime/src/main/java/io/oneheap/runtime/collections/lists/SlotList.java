@@ -1,6 +1,7 @@
 package io.oneheap.runtime.collections.lists;
 
 import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.EntryReads;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
@@ -8,7 +9,7 @@ import io.oneheap.runtime.collections.contents.Edits;
 import io.oneheap.runtime.collections.contents.LateSpliterators;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.collections.contents.Replacements;
-import io.oneheap.runtime.sharing.BodyOverwrites;
+import io.oneheap.runtime.sharing.EntryOverwrites;
 import io.oneheap.runtime.sharing.Places;
 import java.util.AbstractList;
 import java.util.Arrays;
@@ -23,7 +24,6 @@ import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.Spliterator;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -82,20 +82,28 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
     return contents.get(version, slot);
   }
 
+  /** An element, for the check on an atomic body's overwrites. Its key is its slot. */
+  private record Element(Contents contents, Integer key) implements EntryReads.Entry {
+    @Override
+    public @Nullable Object in(Slots version) {
+      return key >= 0 && key < version.length() ? contents.stored(version, key) : null;
+    }
+
+    @Override
+    public boolean hasKey(Object other) {
+      return key.equals(other);
+    }
+  }
+
   /** Precedes a copy-on-write list's {@link #set}. */
   void beforeSetInBody(int index) {
-    BodyOverwrites.beforeOverwrite(
-        contents.handle(), offset() + index, storedAt(index), contents.name());
+    EntryOverwrites.beforeStore(
+        contents.handle(), new Element(contents, offset() + index), true, contents.name());
   }
 
   /** Follows a copy-on-write list's {@link #get}. */
   void gotInBody(Slots version, int index) {
-    BodyOverwrites.gotEntry(contents.handle(), version, offset() + index, storedAt(index));
-  }
-
-  private Function<Slots, @Nullable Object> storedAt(int index) {
-    int slot = offset() + index;
-    return version -> index >= 0 && slot < version.length() ? contents.stored(version, slot) : null;
+    EntryOverwrites.saw(contents.handle(), version, offset() + index, true);
   }
 
   @Override

@@ -56,7 +56,7 @@ public final class LockingSortedKeys<E> extends SkipListView.Distinct<E>
 
   @Override
   public boolean remove(Object element) {
-    return map.remove(element) != null;
+    return map.removeKey(element);
   }
 
   /** As in the JDK, a set goes by its own order whatever the sizes, and a map's keys do not. */

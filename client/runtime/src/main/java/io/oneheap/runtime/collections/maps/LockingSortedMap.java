@@ -3,6 +3,7 @@ package io.oneheap.runtime.collections.maps;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.EntryReads.Many;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
@@ -13,6 +14,7 @@ import io.oneheap.runtime.collections.maps.KeyRange.Bound;
 import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.runtime.sharing.BodyOverwrites;
+import io.oneheap.runtime.sharing.EntryOverwrites;
 import io.oneheap.runtime.sharing.Immutability;
 import io.oneheap.runtime.sharing.Places;
 import java.io.Serializable;
@@ -30,6 +32,7 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -77,8 +80,24 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
     return range.contents();
   }
 
-  private SortedSlotMap<K, V> now() {
-    return range.at(version());
+  /** Returns the entries, for a read of one key or of {@link Many}. */
+  private SortedSlotMap<K, V> now(Object key, boolean givesValue) {
+    return range.at(EntryOverwrites.saw(contents().handle(), version(), key, givesValue));
+  }
+
+  /** Returns an entry that is found by its place among the keys. */
+  private @Nullable Entry<K, V> found(Function<SortedSlotMap<K, V>, @Nullable Entry<K, V>> search) {
+    Slots version = version();
+    return given(version, search.apply(range.at(version)));
+  }
+
+  /** Notes that the program is given such an entry, or learns that there is none. */
+  @Nullable Entry<K, V> given(Slots version, @Nullable Entry<K, V> entry) {
+    EntryOverwrites.saw(contents().handle(), version, Many.KEYS, false);
+    if (entry != null) {
+      EntryOverwrites.saw(contents().handle(), version, requireNonNull(entry.getKey()), false);
+    }
+    return entry;
   }
 
   private <T extends @Nullable Object> T change(Supplier<T> call) {
@@ -92,24 +111,17 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public int size() {
-    return now().size();
+    return now(Many.KEYS, false).size();
   }
 
   @Override
   public @Nullable V get(Object key) {
-    Slots version = version();
-    V value = range.at(version).get(requireNonNull(key));
-    BodyOverwrites.gotEntry(contents().handle(), version, key, storedAt(key));
-    return value;
+    return now(requireNonNull(key), true).get(key);
   }
 
   /** A {@link #get} whose value the program may not be given. */
   private @Nullable V look(Object key) {
-    return now().get(requireNonNull(key));
-  }
-
-  private Function<Slots, @Nullable Object> storedAt(Object key) {
-    return version -> range.at(version).storedValue(key);
+    return now(requireNonNull(key), false).get(key);
   }
 
   @Override
@@ -119,7 +131,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public boolean containsValue(Object value) {
-    return now().containsValue(requireNonNull(value));
+    return now(Many.ALL, false).containsValue(requireNonNull(value));
   }
 
   private boolean isResultUnused() {
@@ -146,7 +158,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public @Nullable V put(K key, V value) {
-    Supplier<@Nullable V> put = () -> range.put(overwritten(key), requireNonNull(value));
+    Supplier<@Nullable V> put = () -> range.put(stored(key, true), requireNonNull(value));
     boolean waits = isResultUnused() && defers(key, put, key, value);
     return waits ? null : this.<@Nullable V>change(put);
   }
@@ -163,16 +175,15 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
     return change(
         () -> {
           for (int i = 0; i < pairs.length; i += 2) {
-            overwritten(requireNonNull(pairs[i]));
+            stored(requireNonNull(pairs[i]), true);
           }
           return range.putPairs(pairs);
         });
   }
 
-  /** Precedes a write that ignores a key's value, under the lock. Returns the key. */
-  private <T> T overwritten(T key) {
-    requireNonNull(key);
-    BodyOverwrites.beforeOverwrite(contents().handle(), key, storedAt(key), contents().name());
+  /** Precedes a store, under the lock. A plain one ignores the key's value. Returns the key. */
+  private <T> T stored(T key, boolean isPlain) {
+    new SkipListEntry(range, requireNonNull(key)).beforeStore(isPlain);
     return key;
   }
 
@@ -194,15 +205,33 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
     V present = look(key);
     return present != null
         ? present
-        : this.<@Nullable V>change(() -> range.putIfAbsent(key, value));
+        : this.<@Nullable V>change(() -> range.putIfAbsent(stored(key, false), value));
   }
 
   @Override
   public @Nullable V remove(Object key) {
-    Supplier<@Nullable V> remove = () -> range.remove(key);
+    return take(key, false);
+  }
+
+  /** Does {@link #remove} for a caller that only asks whether the key was there. */
+  boolean removeKey(Object key) {
+    return take(key, true) != null;
+  }
+
+  private @Nullable V take(Object key, boolean dropsValue) {
+    boolean isUnused = isResultUnused();
+    Supplier<@Nullable V> remove =
+        () -> {
+          if (isUnused || dropsValue) {
+            new SkipListEntry(range, key).beforeDrop();
+          }
+          return range.remove(key);
+        };
+    BooleanSupplier isThere =
+        () -> isUnused ? BodyOverwrites.unnoted(() -> containsKey(key)) : containsKey(key);
     boolean waits =
-        isResultUnused() && (Additions.areWaiting() || containsKey(key)) && defers(key, remove);
-    return !waits && containsKey(key) ? this.<@Nullable V>change(remove) : null;
+        isUnused && (Additions.areWaiting() || isThere.getAsBoolean()) && defers(key, remove);
+    return !waits && isThere.getAsBoolean() ? this.<@Nullable V>change(remove) : null;
   }
 
   @Override
@@ -219,40 +248,33 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
         key,
         () ->
             BodyOverwrites.unnoted(() -> containsKey(key))
-                ? this.<@Nullable V>change(() -> range.replace(overwritten(key), value))
+                ? this.<@Nullable V>change(() -> range.replace(stored(key, true), value))
                 : null);
   }
 
   @Override
   public @Nullable V compute(K key, BiFunction<? super K, ? super V, ? extends V> function) {
-    return BlindFunctions.<@Nullable V>call(
-        contents().handle(),
-        key,
-        requireNonNull(function),
-        BlindFunctions.SECOND,
-        () -> update(key, old -> function.apply(key, old)));
+    requireNonNull(function);
+    return update(key, function, BlindFunctions.SECOND, old -> function.apply(key, old));
   }
 
   @Override
   public @Nullable V computeIfPresent(
       K key, BiFunction<? super K, ? super V, ? extends V> function) {
-    return BlindFunctions.<@Nullable V>call(
-        contents().handle(),
-        key,
-        requireNonNull(function),
-        BlindFunctions.SECOND,
-        () -> update(key, old -> old == null ? null : function.apply(key, old)));
+    requireNonNull(function);
+    return update(
+        key, function, BlindFunctions.SECOND, old -> old == null ? null : function.apply(key, old));
   }
 
   @Override
   public @Nullable V merge(K key, V value, BiFunction<? super V, ? super V, ? extends V> function) {
     requireNonNull(value);
-    return BlindFunctions.<@Nullable V>call(
-        contents().handle(),
+    requireNonNull(function);
+    return update(
         key,
-        requireNonNull(function),
+        function,
         BlindFunctions.FIRST,
-        () -> update(key, old -> old == null ? value : function.apply(old, value)));
+        old -> old == null ? value : function.apply(old, value));
   }
 
   @Override
@@ -260,33 +282,49 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
     requireNonNull(function);
     ManySaves.run(
         () -> {
-          for (K key : keySet()) {
-            update(key, old -> old == null ? null : requireNonNull(function.apply(key, old)));
+          for (K key : BlindFunctions.keysFor(function, keySet())) {
+            update(
+                key,
+                function,
+                BlindFunctions.SECOND,
+                old -> old == null ? null : requireNonNull(function.apply(key, old)));
           }
         });
   }
 
+  /** The program's function gets the old value as this parameter. */
+  private @Nullable V update(
+      K key, Object function, int parameter, UnaryOperator<@Nullable V> change) {
+    requireNonNull(key);
+    return BlindFunctions.ignores(function, parameter)
+        ? Places.<@Nullable V>ignoringOld(
+            contents().handle().id(), key, () -> update(key, change, true))
+        : update(key, change, false);
+  }
+
   /** Repeats until the very value that the function was given is still there, not an equal one. */
-  private @Nullable V update(K key, UnaryOperator<@Nullable V> function) {
+  private @Nullable V update(K key, UnaryOperator<@Nullable V> function, boolean isBlind) {
     while (true) {
-      SortedSlotMap<K, V> seen = now();
-      V old = seen.get(requireNonNull(key));
+      SortedSlotMap<K, V> seen = isBlind ? range.at(version()) : now(key, false);
+      V old = seen.get(key);
       Object stored = seen.storedValue(key);
       V next = function.apply(old);
-      if ((old == null && next == null) || change(() -> swap(key, stored, next))) {
+      if ((old == null && next == null) || change(() -> swap(key, stored, next, isBlind))) {
         return next;
       }
     }
   }
 
-  private boolean swap(K key, @Nullable Object expected, @Nullable V next) {
+  private boolean swap(K key, @Nullable Object expected, @Nullable V next, boolean isBlind) {
     if (!Objects.equals(range.storedValue(key), expected)) {
       return false;
-    } else if (next == null) {
-      range.removeKey(key);
-    } else {
-      range.put(key, next);
+    } else if (next != null) {
+      range.put(stored(key, isBlind), next);
+      return true;
+    } else if (isBlind) {
+      new SkipListEntry(range, key).beforeDrop();
     }
+    range.removeKey(key);
     return true;
   }
 
@@ -333,6 +371,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
   public void clear() {
     change(
         () -> {
+          EntryOverwrites.beforeClear(contents().handle());
           range.clear();
           return true;
         });
@@ -355,27 +394,27 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public @Nullable Entry<K, V> firstEntry() {
-    return now().firstEntry();
+    return found(SortedSlotMap::firstEntry);
   }
 
   @Override
   public K firstKey() {
-    return now().firstKey();
+    return now(Many.KEYS, false).firstKey();
   }
 
   @Override
   public @Nullable Entry<K, V> lastEntry() {
-    return now().lastEntry();
+    return found(SortedSlotMap::lastEntry);
   }
 
   @Override
   public K lastKey() {
-    return now().lastKey();
+    return now(Many.KEYS, false).lastKey();
   }
 
   @Override
   public @Nullable Entry<K, V> lowerEntry(K key) {
-    return now().lowerEntry(requireNonNull(key));
+    return found(now -> now.lowerEntry(requireNonNull(key)));
   }
 
   @Override
@@ -385,7 +424,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public @Nullable Entry<K, V> floorEntry(K key) {
-    return now().floorEntry(requireNonNull(key));
+    return found(now -> now.floorEntry(requireNonNull(key)));
   }
 
   @Override
@@ -395,7 +434,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public @Nullable Entry<K, V> ceilingEntry(K key) {
-    return now().ceilingEntry(requireNonNull(key));
+    return found(now -> now.ceilingEntry(requireNonNull(key)));
   }
 
   @Override
@@ -405,7 +444,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public @Nullable Entry<K, V> higherEntry(K key) {
-    return now().higherEntry(requireNonNull(key));
+    return found(now -> now.higherEntry(requireNonNull(key)));
   }
 
   @Override

@@ -71,7 +71,7 @@ final class SkipListWalk<K, V, T> implements Iterator<T> {
         && range.follow(latest, added, first) == ABSENT
         && (known == ABSENT || isBefore(latest, added, known))
         && (!range.mayHide(latest, added) || metNew.add(latest.get(added)))) {
-      return range.copyOf(latest, added, false);
+      return map.given(latest, range.copyOf(latest, added, false));
     }
     return take(latest, known);
   }
@@ -87,7 +87,7 @@ final class SkipListWalk<K, V, T> implements Iterator<T> {
     if (ahead != ABSENT) {
       ahead = range.after(first, ahead);
     }
-    return range.copyOf(version, entry, false);
+    return map.given(version, range.copyOf(version, entry, false));
   }
 
   @Override
@@ -95,7 +95,7 @@ final class SkipListWalk<K, V, T> implements Iterator<T> {
     if (last == null) {
       throw new IllegalStateException();
     }
-    map.remove(last);
+    map.removeKey(last);
     last = null;
   }
 }
