@@ -35,7 +35,7 @@ public final class CopiedFields {
       fields.forEach((name, of) -> listed.add(new Field(name + " " + heapName(of), heapName(of))));
       TypeTable types = JoinedHeap.get().types();
       new DroppedFields(entryOf(type), types.watch(entryOf(type)).fields(), listed)
-          .requireNoUnlistedRename(each -> fieldNamed(type, bareName(each.name())));
+          .requireNoUnlistedRename(each -> fieldNamed(type, bareName(each.name())), false);
       types.register(entryOf(type), listed);
     }
   }

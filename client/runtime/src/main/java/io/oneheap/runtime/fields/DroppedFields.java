@@ -1,5 +1,7 @@
 package io.oneheap.runtime.fields;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.protocol.TypeTableFormat.Field;
 import io.oneheap.runtime.jvm.Installation;
@@ -20,11 +22,14 @@ import org.jspecify.annotations.Nullable;
  * Stops a release that drops a field and adds another of its type, until a line says whether that
  * is a rename. Every stored object would otherwise read a default in place of its value.
  *
- * <p>An entry of the type table lists the fields that the latest version to use the class lacked.
+ * <p>An entry of the type table lists the fields that the latest version to use the class removed.
  * So a field that an earlier release has dropped raises no doubt.
  *
  * <p>A cached result of another shape is only a miss, so one may be stored with no line. Another
- * entry then keeps the doubt, for any other use of its class. Not for programs.
+ * entry then keeps the doubt, for any other use of its class.
+ *
+ * <p>The release that comes second may be the older one, which can get no line. A third entry has
+ * the class's history, which tells that in most cases. Not for programs.
  */
 public final class DroppedFields {
   private static final ThreadLocal<Boolean> IS_FOR_CACHE = new ThreadLocal<>();
@@ -33,14 +38,19 @@ public final class DroppedFields {
   private final TypeTable types = JoinedHeap.get().types();
   private final String entry;
   private final String doubtsEntry;
+  private final String historyEntry;
+  private final List<Field> history;
   private final List<Field> stored;
   private final List<Field> wanted;
   private final List<Field> lacked;
+  private @Nullable String refusalToStore;
 
   /** Compares a version's fields with those that the type table has under a name. */
   DroppedFields(String name, List<Field> stored, List<Field> wanted) {
     this.entry = "dropped from " + name;
     this.doubtsEntry = "doubts about " + name;
+    this.historyEntry = "history of " + name;
+    this.history = types.watch(historyEntry).fields();
     this.stored = stored;
     this.wanted = wanted;
     // The runtime's own slots have names in brackets.
@@ -74,39 +84,111 @@ public final class DroppedFields {
   }
 
   /**
-   * Precedes listing the wanted fields. {@code inCode} gives each one's field, if it has one. For a
-   * cached result it does not throw, and returns what an older object's field must throw instead.
+   * Precedes listing the wanted fields. {@code inCode} gives each one's field, if it has one. Where
+   * it does not throw, it returns what an older object's field must throw instead.
+   *
+   * @param isInOrder whether the fields are in the class's order, and their reads can throw
    */
   Map<java.lang.reflect.Field, String> requireNoUnlistedRename(
-      Function<Field, java.lang.reflect.@Nullable Field> inCode) {
+      Function<Field, java.lang.reflect.@Nullable Field> inCode, boolean isInOrder) {
     List<Field> droppedEarlier = types.watch(entry).fields();
     List<Field> doubted = types.watch(doubtsEntry).fields();
     Map<java.lang.reflect.Field, String> doubts = new HashMap<>();
+    List<Field> news = new ArrayList<>();
     for (Field added : wanted) {
       boolean isNew = !isNamedIn(stored, added);
-      List<String> dropped =
-          lacked.stream()
-              .filter(each -> each.type().equals(added.type()))
+      List<Field> ofItsType =
+          lacked.stream().filter(each -> each.type().equals(added.type())).toList();
+      List<Field> dropped =
+          ofItsType.stream()
               .filter(
                   each ->
-                      (isNew && !isNamedIn(droppedEarlier, each))
-                          || doubted.contains(doubtOf(added, each.name())))
-              .map(Field::name)
+                      (isNew && !isNamedIn(droppedEarlier, each) && !awaitsOlderRelease(each))
+                          || doubted.contains(doubtOf(added, each.name()))
+                          || history.contains(movedMark(added, each)))
               .toList();
-      var field = dropped.isEmpty() ? null : inCode.apply(added);
-      if (field != null && !isSettled(field)) {
-        String question = question(field, dropped.stream().map(CopiedFields::bareName).toList());
-        if (IS_FOR_CACHE.get() == null) {
-          throw OtherVersion.refusal(question);
-        }
+      var field = isNew || !dropped.isEmpty() ? inCode.apply(added) : null;
+      if (field != null && !dropped.isEmpty() && !isSettled(field)) {
+        String question =
+            question(field, dropped.stream().map(it -> CopiedFields.bareName(it.name())).toList());
         doubts.put(field, question);
-        types.register(doubtsEntry, dropped.stream().map(name -> doubtOf(added, name)).toList());
+        if (isInOrder && dropped.stream().allMatch(each -> standsElsewhere(added, each))) {
+          dropped.forEach(each -> news.add(movedMark(added, each)));
+        } else if (IS_FOR_CACHE.get() == null) {
+          throw OtherVersion.refusal(question);
+        } else {
+          refusalToStore = question;
+          types.register(doubtsEntry, dropped.stream().map(it -> doubtOf(added, it.name())).toList());
+        }
+      } else if (field != null && isNew && ofItsType.isEmpty() && isListedAsNew(field)) {
+        news.add(mark("replacing", added));
+      }
+      if (isNew && !stored.isEmpty()) {
+        news.add(mark("added", added));
       }
     }
-    if (!lacked.equals(droppedEarlier)) {
-      noteLacked();
+    if (!history.containsAll(news)) {
+      types.register(historyEntry, news);
+    }
+    List<Field> removed =
+        lacked.stream().filter(it -> isNamedIn(droppedEarlier, it) || !mayBeNewer(it)).toList();
+    if (!removed.equals(droppedEarlier)) {
+      noteRemoved(removed);
     }
     return doubts;
+  }
+
+  /** Returns what to throw if an object is stored outside a cache, or null. */
+  @Nullable String refusalToStore() {
+    return refusalToStore;
+  }
+
+  private static Field mark(String what, Field field) {
+    return new Field(what + " " + field.name(), "history");
+  }
+
+  private static Field movedMark(Field added, Field dropped) {
+    return mark("moved " + added.name() + " =", dropped);
+  }
+
+  private boolean isAddedLater(Field field) {
+    return history.contains(mark("added", field));
+  }
+
+  private static boolean isListedAsNew(java.lang.reflect.Field field) {
+    return field
+        .getName()
+        .equals(Installation.get().renames().ofMember(field.getDeclaringClass(), field.getName()));
+  }
+
+  /**
+   * A line has said that this field replaces another of its type, which the heap has yet to meet.
+   */
+  private boolean awaitsOlderRelease(Field field) {
+    return history.contains(mark("replacing", field))
+        && after(field).noneMatch(it -> it.type().equals(field.type()) && isAddedLater(it));
+  }
+
+  /** Tells whether this version may be from before a field, and so has not removed it. */
+  private boolean mayBeNewer(Field field) {
+    return awaitsOlderRelease(field)
+        || (isAddedLater(field)
+            && wanted.stream().allMatch(each -> isNamedIn(stored, each))
+            && after(field).noneMatch(each -> isNamedIn(wanted, each)));
+  }
+
+  /**
+   * A renamed field keeps its place. The heap lists a later release's field last, wherever that is
+   * declared, so only a move past a field of the first release shows.
+   */
+  private boolean standsElsewhere(Field added, Field dropped) {
+    List<Field> ahead = wanted.subList(0, wanted.indexOf(added));
+    return history.contains(movedMark(added, dropped))
+        || after(dropped).anyMatch(each -> !isAddedLater(each) && isNamedIn(ahead, each));
+  }
+
+  private Stream<Field> after(Field field) {
+    return stored.stream().skip(stored.indexOf(field) + 1L);
   }
 
   private static Field doubtOf(Field added, String dropped) {
@@ -135,9 +217,9 @@ public final class DroppedFields {
   }
 
   @SuppressWarnings("EmptyCatch")
-  private void noteLacked() {
+  private void noteRemoved(List<Field> removed) {
     try {
-      types.replace(entry, lacked);
+      types.replace(entry, removed);
     } catch (BatchRefusedException e) {
       // A full store must still be read. The next node to use the class tries again.
     }
