@@ -1,5 +1,7 @@
 package io.oneheap.node.section;
 
+import java.util.function.Supplier;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.HeapException;
@@ -52,6 +54,12 @@ public final class DeferredAdditions {
 
   private long lookedAtNanos;
 
+  /** When the first of them was put off. */
+  private long beganNanos;
+
+  /** Null unless two of the block's additions have had one lock. */
+  private @Nullable Progress progress;
+
   /** Returns false if it is sure that the current thread has none. */
   public static boolean mayExist() {
     return strands != 0;
@@ -72,11 +80,33 @@ public final class DeferredAdditions {
       additions = new ArrayList<>(2);
       locks = new HashSet<>(4);
       idleNanos = 0;
+      beganNanos = System.nanoTime();
       count(1);
     }
     hasLooked = false;
     additions.add(addition);
     locks.add(addition.lock);
+  }
+
+  /** Precedes putting off a write to one value. Returns whether to {@link #saveProgress} next. */
+  public boolean showProgress(
+      Strand strand, Handle lock, String name, boolean overwrites, Supplier<Duration> clock) {
+    if (progress == null && !areOn(lock)) {
+      return false;
+    }
+    Hold block = strand.holds.all().get(0);
+    if (progress == null || progress.block != block) {
+      progress = areOn(lock) ? new Progress(block, beganNanos) : null;
+    }
+    return progress != null
+        && progress.isDue(lock, name, overwrites ? 0 : strand.writes().count(), clock);
+  }
+
+  /** Does {@link #save}, and goes on watching the block's {@link Progress}. */
+  public void saveProgress() {
+    Progress watched = progress;
+    save();
+    progress = watched;
   }
 
   public boolean areOn(Handle lock) {
@@ -125,6 +155,7 @@ public final class DeferredAdditions {
     if (due != null) {
       additions = null;
       locks = Set.of();
+      progress = null;
       count(-1);
       requireNonNull(maker).accept(due);
     }

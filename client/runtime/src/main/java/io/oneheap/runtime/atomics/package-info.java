@@ -56,6 +56,8 @@
  *   <li>once it has spent 1 s asleep, or in a loop that waits or watches a clock. A sleep that
  *       would pass that time saves first. A pause, a wait for the heap, or computing between two
  *       additions does not count;
+ *   <li>every 2 s while it keeps overwriting one value, as a heartbeat does, or keeps adding to one
+ *       and makes no plain write. A pause or a fault does not count;
  *   <li>once they are 262,144 calls, or have 1,024 keys or about 8 MiB of new values.
  * </ul>
  *

@@ -60,7 +60,7 @@ public final class Guard extends Hold {
     if (!Additions.isResultUnused(object) || !Additions.mayDefer(ExplicitHolds.latest() != null)) {
       return false;
     }
-    Additions.defer(Shared.node().guardOf(object), write, what, value);
+    Additions.deferUpdate(Shared.node().guardOf(object), write, true, what, value);
     return true;
   }
 

@@ -1,5 +1,7 @@
 package io.oneheap.systemtests.atomics;
 
+import static io.oneheap.systemtests.executor.Board.until;
+import java.io.Serializable;
 import static io.oneheap.systemtests.atomics.Banks.LOCAL_MONITOR;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,6 +44,8 @@ class DeferredAdditionsIT {
 
   private static TestNode one;
   private static TestNode other;
+  private static boolean isSeen;
+  private static double computed;
 
   @BeforeAll
   static void startNodes() {
@@ -420,6 +424,41 @@ class DeferredAdditionsIT {
           assertThat(bank.uses).isEqualTo(90);
         });
     replier.get();
+  }
+
+  @Test
+  void aBlockThatOnlyComputesShowsItsHeartbeatAndItsCount() {
+    assertShowsProgress(
+        bank -> {
+          bank.to++;
+          bank.uses = 1;
+        },
+        bank -> bank.uses == 1);
+    assertShowsProgress(bank -> bank.count.incrementAndGet(), bank -> bank.count.get() > 0);
+  }
+
+  private interface Watcher extends Serializable {
+    boolean sees(Bank bank);
+  }
+
+  /** The flag is plain, since reading a volatile one would save. */
+  private static void assertShowsProgress(Step write, Watcher watcher) {
+    String name = UUID.randomUUID().toString();
+    one.run(heap -> isSeen = false);
+    Step work =
+        bank -> {
+          for (int round = 0; round < 10_000 && !isSeen; round++) {
+            write.take(bank);
+            for (int i = 0; i < 1_000_000; i++) {
+              computed = Math.sqrt(computed + i);
+            }
+          }
+          assertThat(isSeen).isTrue();
+        };
+    var block = one.start(heap -> transfer(heap.root(name, Bank::new), work));
+    other.run(heap -> until(() -> watcher.sees(heap.root(name, Bank::new))));
+    one.run(heap -> isSeen = true);
+    block.get();
   }
 
   @Test

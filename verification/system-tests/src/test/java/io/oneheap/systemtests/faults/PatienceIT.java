@@ -128,6 +128,39 @@ class PatienceIT {
   }
 
   @Test
+  void norAChainOfWaitsThatEndsAtOne() throws InterruptedException {
+    TestNode third = CLUSTER.node();
+    one.run(heap -> sell(shop(heap, "chain"), PatienceIT::openAndFile));
+    silent.run(heap -> write(shop(heap, "chain").shelf));
+    Work holdLedger =
+        shop -> {
+          synchronized (shop.ledger) {
+            isInside.countDown();
+            mayGoOn.await();
+            write(shop.shelf);
+          }
+        };
+    var holder = startUntilInside(third, "chain", holdLedger);
+    Work holdKey =
+        shop ->
+            shop.receipts.compute(
+                "first",
+                (key, old) -> {
+                  isInside.countDown();
+                  write(shop.ledger);
+                  return 1;
+                });
+    var function = startUntilInside(other, "chain", holdKey);
+    silent.process().freeze();
+    third.run(heap -> mayGoOn.countDown());
+    var block = one.submit(heap -> batchesOf(heap, "chain", PatienceIT::openAndFile));
+    endSilence();
+    holder.get();
+    function.get();
+    assertThat(block.get()).isOne();
+  }
+
+  @Test
   void norALineOfThreadsThatEachKeepAKeyForAWhile() throws InterruptedException {
     one.run(heap -> sell(shop(heap, "line"), PatienceIT::openAndFile));
     List<Pending<Void>> line = new ArrayList<>();

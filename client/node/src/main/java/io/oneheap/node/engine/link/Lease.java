@@ -117,6 +117,10 @@ public final class Lease {
     silentNanos += Ticks.NANOS;
   }
 
+  public long lengthNanos() {
+    return lengthNanos;
+  }
+
   void length(long nanos) {
     lengthNanos = nanos - nanos / DRIFT_SHARE;
   }

@@ -1,5 +1,6 @@
 package io.oneheap.node.engine.locks;
 
+import io.oneheap.node.engine.link.Lease;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.KeeperWait;
 import io.oneheap.node.object.Lock;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * The time after which the node takes a wait for a deadlock, and so may split a block or fail a
  * call. A fault must do neither. So this clock stands still while the JVM is paused, while a stripe
  * does not answer, and while a thread here waits for a lock in which no thread can be seen, as
- * during a dead node's lease.
+ * during a dead node's lease. The node then hides its own threads from other nodes' clocks, so those
+ * stand still too, along any chain of waits.
  *
  * <p>A lock is <i>kept</i> for as long as nobody leaves it, by the clock of its holder's node. So a
  * long line of other threads is no deadlock either. The clock costs nothing unless it is read.
@@ -46,6 +48,9 @@ public final class DeadlockClock {
   private long readUntilTick;
   private long time;
   private boolean awaitsSilentNode;
+
+  /** How long the clock has been standing still. */
+  private long stillTicks;
 
   public DeadlockClock(Memberships memberships, Stalls stalls) {
     this.memberships = memberships;
@@ -77,6 +82,17 @@ public final class DeadlockClock {
     return now() - since >= seconds * TICKS_PER_SECOND;
   }
 
+  /**
+   * Tells whether this node may itself be waiting for a fault to pass. In a ring of waits each node
+   * could keep the next in that belief, so it ends once a failover and a lease must be over.
+   */
+  boolean isHeldUp() {
+    now();
+    long leaseNanos =
+        memberships.all().stream().mapToLong(each -> each.lease.lengthNanos()).max().orElse(0);
+    return stillTicks > 0 && stillTicks * Ticks.NANOS < 2 * leaseNanos + Lease.AWAY_NANOS;
+  }
+
   /** Hears that a thread has left a lock. */
   void left(Lock lock) {
     if (!kept.isEmpty()) {
@@ -96,6 +112,7 @@ public final class DeadlockClock {
   public void tick() {
     if (++tick > readUntilTick) {
       kept.clear();
+      stillTicks = 0;
       return;
     } else if (tick % LOOK_TICKS == 0) {
       kept.values().removeIf(each -> tick - each.askedAtTick > READ_TICKS);
@@ -103,6 +120,9 @@ public final class DeadlockClock {
     }
     if (!awaitsSilentNode && memberships.areAllAnswering()) {
       time++;
+      stillTicks = 0;
+    } else {
+      stillTicks++;
     }
   }
 

@@ -29,7 +29,7 @@ final class DeferredEntries {
     requireNonNull(value);
     Handle bucket = bucketOf(map, key);
     K kept = keyToKeep(map, bucket, key);
-    Additions.defer(bucket, () -> put.accept(kept), map.contents.name(), kept, value);
+    Additions.deferUpdate(bucket, () -> put.accept(kept), true, map.contents.name(), kept, value);
     return true;
   }
 
