@@ -69,7 +69,8 @@ public final class AdditionWeaver {
               "(List|concurrent/CopyOnWriteArrayList)\\.add" + OF_ONE_OBJECT,
               ANY_SORT + "Set\\.(add|remove)" + OF_ONE_OBJECT,
               ANY_SORT + "Map\\.remove" + OF_ONE_OBJECT,
-              ANY_SORT + "Map\\.put(IfAbsent)?\\(.*"));
+              ANY_SORT + "Map\\.(put|putIfAbsent|putAll|merge)\\(.*",
+              "(Collection|List|Queue|Deque|%sSet|concurrent/\\w+)\\.addAll".formatted(ANY_SORT) + OF_ONE_OBJECT));
 
   /**
    * Beyond the {@link AllowList}, the calls that neither signal another thread nor wait for one.
@@ -103,7 +104,7 @@ public final class AdditionWeaver {
           QuietCode.Methods.synchronizes(className, method.name);
         } else if (unlocks(instruction)) {
           QuietCode.Methods.unlocks(className, method.name);
-        } else if (instruction instanceof MethodInsnNode call && isUnusedAddition(call)) {
+        } else if (instruction instanceof MethodInsnNode call && isUnusedAddition(call) && (!call.name.equals("merge") || PlainMerges.include(node, call))) {
           unused.add(call);
         }
       }
@@ -232,7 +233,12 @@ public final class AdditionWeaver {
   /** Returns false if additions never wait past this call. Otherwise it adds any test for that. */
   private boolean weaveIfQuiet(MethodNode method, MethodInsnNode call) {
     String name = call.owner + "." + call.name;
-    if (unused.contains(call)) {
+    if (unused.contains(call) && call.name.endsWith("All")) {
+      WorkWeaver.weaveIfLocal(method, call, declarerOf(call));
+      weaveArguments(method, call);
+      Code.withReceiver(method, call, Code.listOf(hook("addingMany", Code.OBJECT)));
+      return true;
+    } else if (unused.contains(call)) {
       Code.withReceiver(method, call, Code.listOf(hook("adding", Code.OBJECT)));
       return true;
     } else if (call.desc.equals("(J)V") && call.name.equals("sleep")) {

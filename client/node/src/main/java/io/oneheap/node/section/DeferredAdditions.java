@@ -118,6 +118,11 @@ public final class DeferredAdditions {
     return additions == null || (additions.size() < MAX_CALLS && locks.size() < MAX_LOCKS);
   }
 
+  /** Returns whether this many more locks would fit. */
+  public boolean haveRoomFor(int moreLocks) {
+    return locks.size() + moreLocks <= MAX_LOCKS;
+  }
+
   /** Returns the set of the stripes of their locks. */
   public long stripes(ToIntFunction<Handle> stripeOf) {
     long stripes = 0;

@@ -25,19 +25,21 @@
  * <tr><th>Waits, as a statement of its own <th>Is saved at once, with the block's earlier writes
  * <tr><td>A write to a volatile field, outside a constructor
  *     <td>Any call whose result is used, such as a ticket number
- * <tr><td>An atomic's {@code set}, {@code incrementAndGet}, {@code getAndAdd} and their kin. A
+ * <tr><td>An atomic's {@code set}, {@code getAndSet}, {@code incrementAndGet}, {@code getAndAdd} and their kin. A
  *         {@code LongAdder}'s {@code add}, {@code increment} and {@code decrement}
- *     <td>{@code compareAndSet}, {@code getAndSet}, and a call that takes a function, such as
- *         {@code merge}
- * <tr><td>{@code add}, {@code offer}, {@code put} or {@code push} on an unbounded concurrent queue
+ *     <td>{@code compareAndSet}, and a call that takes a function
+ * <tr><td>{@code add}, {@code addAll}, {@code offer}, {@code put} or {@code push} on an unbounded concurrent queue
  *         or deque
  *     <td>The same on a bounded, priority or delay queue
  * <tr><td>{@code put}, {@code putIfAbsent}, {@code add} or {@code remove} of one key, in a
- *         concurrent map or set
+ *         concurrent map or set. Also {@code putAll} and {@code addAll}
  *     <td>A {@code remove} of a key with its own {@code equals}, if any part of it can change. In a
  *         skip list, any key but a string, a number or another immutable value of the JDK's, in
  *         natural or reverse order
- * <tr><td>{@code add} at the end of a {@code CopyOnWriteArrayList}
+ * <tr><td>{@code merge} of an immutable value, with a function that is written at the call and
+ *         only does arithmetic on its arguments, such as {@code Integer::sum}
+ *     <td>A {@code merge} whose function could throw, or use anything else
+ * <tr><td>{@code add} or {@code addAll} at the end of a {@code CopyOnWriteArrayList}
  *     <td>Any other change to a concurrent collection, and any to {@code heap.cache}
  * <tr><td>
  *     <td>A write in a library, in a callback from one that the block has called, or under an

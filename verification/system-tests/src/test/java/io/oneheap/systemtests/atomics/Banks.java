@@ -114,6 +114,15 @@ final class Banks {
     IDENTITY_KEY(bank -> bank.keys.add(new Object())),
     SKIP_LIST(bank -> bank.sorted.put("first", 10)),
     COPY_ON_WRITE_LIST(bank -> bank.listed.add("first")),
+    MERGE(bank -> bank.receipts.merge("first", 10, Integer::sum)),
+    MERGE_BY_A_LAMBDA(bank -> bank.receipts.merge("first", 10, (old, more) -> old + more)),
+    SKIP_LIST_MERGE(bank -> bank.sorted.merge("first", 10, Math::max)),
+    SWAP(bank -> bank.flag.getAndSet(true)),
+    PUT_ALL(bank -> bank.receipts.putAll(Map.of("first", 10))),
+    SKIP_LIST_PUT_ALL(bank -> bank.sorted.putAll(Map.of("first", 10))),
+    ADD_ALL_TO_A_SET(bank -> bank.keys.addAll(bank.amounts)),
+    ADD_ALL_TO_A_LIST(bank -> bank.listed.addAll(List.of("first"))),
+    ADD_ALL_TO_A_QUEUE(bank -> bank.deque.addAll(bank.amounts)),
     IN_A_WALK(bank -> bank.owed.keySet().forEach(key -> bank.owed.remove(key))),
     IN_THEIR_ORDER(
         bank -> {
@@ -170,7 +179,7 @@ final class Banks {
 
   /** A limit: none of these can wait. */
   enum OtherWrite {
-    FUNCTION(bank -> bank.receipts.merge("first", 10, Integer::sum)),
+    FUNCTION(bank -> bank.receipts.merge("first", 10, Math::addExact)),
     USED_RESULT(bank -> bank.note = bank.count.incrementAndGet()),
     BOUNDED_QUEUE(bank -> bank.bounded.add(1));
 

@@ -265,6 +265,27 @@ class DeferredAdditionsIT {
   }
 
   @Test
+  void waitingMergesAddUp_andAFunctionThatCanThrowDoesSoAtItsCall() {
+    one.run(
+        heap -> {
+          Bank bank = heap.root("merged", Bank::new);
+          synchronized (bank) {
+            for (Map<String, Integer> map : List.of(bank.receipts, bank.sorted)) {
+              map.putAll(Map.of("first", 1));
+              map.merge("first", 2, Integer::sum);
+              map.merge("first", 4, (old, more) -> old * more);
+              try {
+                map.merge("first", 0, (old, parts) -> old / parts);
+              } catch (ArithmeticException e) {
+                bank.amounts.add(map.merge("first", 1, Integer::sum));
+              }
+            }
+            assertThat(bank.amounts).containsExactly(10, 13, 13);
+          }
+        });
+  }
+
+  @Test
   void aQueuedObjectIsSavedWithItsLaterChanges() {
     Step queueThenFill =
         bank -> {

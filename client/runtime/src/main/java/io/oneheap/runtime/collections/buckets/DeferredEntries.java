@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.buckets;
 
+import io.oneheap.runtime.collections.contents.Contents;
 import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 import static java.util.Objects.requireNonNull;
@@ -30,6 +31,34 @@ final class DeferredEntries {
     Handle bucket = bucketOf(map, key);
     K kept = keyToKeep(map, bucket, key);
     Additions.deferUpdate(bucket, () -> put.accept(kept), true, map.contents.name(), kept, value);
+    return true;
+  }
+
+  /** The weaver announces a {@code merge} only if its function can run late. */
+  static <K> boolean merge(BucketMap<K, ?> map, K key, Object value, Consumer<K> merge) {
+    if (!DeferredChanges.areAllowed(map.contents) || !Immutability.holdsForAllOf(requireNonNull(value))) {
+      return false;
+    }
+    Handle bucket = bucketOf(map, key);
+    K kept = keyToKeep(map, bucket, key);
+    Additions.deferUpdate(bucket, () -> merge.accept(kept), false, map.contents.name(), kept, value);
+    return true;
+  }
+
+  static <K, V> boolean putPairs(BucketMap<K, V> map, @Nullable Object[] pairs) {
+    if (!DeferredChanges.areAllowedInBulk(map.contents)
+        || !Shared.node().strand().work().additions().haveRoomFor(pairs.length / 2)) {
+      return false;
+    }
+    BucketTable.requireKeys(pairs);
+    for (int i = 0; i < pairs.length; i += 2) {
+      K key = Contents.cast(requireNonNull(pairs[i]));
+      V value = Contents.cast(requireNonNull(pairs[i + 1]));
+      Handle bucket = bucketOf(map, key);
+      K kept = keyToKeep(map, bucket, key);
+      Runnable put = () -> map.overwriteIf(kept, old -> true, value);
+      Additions.defer(bucket, put, map.contents.name(), kept, value);
+    }
     return true;
   }
 

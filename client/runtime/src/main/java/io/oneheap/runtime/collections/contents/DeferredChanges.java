@@ -18,6 +18,11 @@ public final class DeferredChanges {
     return Additions.isResultUnused(contents.handle()) && mayWait();
   }
 
+  /** Does {@link #areAllowed} for a bulk call. */
+  public static boolean areAllowedInBulk(Contents contents) {
+    return Additions.isBulkResultUnused(contents.handle()) && mayWait();
+  }
+
   /** Returns whether a call whose {@link Additions#isResultUnused} may wait. */
   public static boolean mayWait() {
     return Additions.mayDefer(ExplicitHolds.latest() != null);

@@ -194,7 +194,12 @@ public final class LockingList<E extends @Nullable Object> extends OneMomentList
 
   @Override
   public boolean addAll(Collection<? extends E> added) {
+    boolean waits = DeferredChanges.areAllowedInBulk(contents());
     List<E> copy = new ArrayList<>(added);
+    if (waits) {
+      DeferredChanges.defer(contents(), () -> change(() -> slots.addAll(copy)), copy.toArray());
+      return true;
+    }
     return change(() -> slots.addAll(copy));
   }
 

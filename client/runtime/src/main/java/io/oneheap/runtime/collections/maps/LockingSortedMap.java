@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.maps;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.object.Slots;
@@ -138,21 +139,15 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
     return Additions.isResultUnused(contents().handle());
   }
 
-  /**
-   * Returns false if the caller must make the change now. The program's own comparison cannot wait,
-   * since the block may go on to change what that reads.
-   */
+  /** Returns false if the caller must make the change now. */
   private boolean defers(Object key, Supplier<@Nullable V> change, Object... stored) {
-    if (!(key instanceof Comparable && Immutability.holdsForAllOf(key))
-        || !DeferredChanges.mayWait()
-        || !Orders.isFixed(comparator(), key)) {
-      return false;
-    }
-    for (Object each : stored) {
-      requireNonNull(each);
-    }
+    return DeferredChanges.mayWait() && SkipListEntry.mayWait(range, key) && defer(change, stored);
+  }
+
+  private <T extends @Nullable Object> boolean defer(Supplier<T> change, @Nullable Object... stored) {
+    Arrays.stream(stored).forEach(Objects::requireNonNull);
     noteOwnWrite(); // A call that is walking the map then reads it again, which saves this.
-    DeferredChanges.defer(contents(), () -> this.<@Nullable V>change(change), stored);
+    DeferredChanges.defer(contents(), () -> this.<T>change(change), stored);
     return true;
   }
 
@@ -169,16 +164,17 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
   }
 
   boolean putPairs(@Nullable Object[] pairs) {
-    for (Object each : pairs) {
-      requireNonNull(each);
-    }
-    return change(
+    boolean waits = DeferredChanges.areAllowedInBulk(contents());
+    Arrays.stream(pairs).forEach(Objects::requireNonNull);
+    List<Object> keys = SkipListEntry.keysIn(pairs);
+    Supplier<Boolean> put =
         () -> {
-          for (int i = 0; i < pairs.length; i += 2) {
-            stored(requireNonNull(pairs[i]), true);
-          }
+          keys.forEach(key -> stored(key, true));
           return range.putPairs(pairs);
-        });
+        };
+    return waits && keys.stream().allMatch(key -> SkipListEntry.mayWait(range, key))
+        ? defer(put, pairs)
+        : change(put);
   }
 
   /** Precedes a store, under the lock. A plain one ignores the key's value. Returns the key. */
@@ -268,8 +264,12 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public @Nullable V merge(K key, V value, BiFunction<? super V, ? super V, ? extends V> function) {
+    boolean waits = isResultUnused() && Immutability.holdsForAllOf(requireNonNull(value));
     requireNonNull(value);
     requireNonNull(function);
+    if (waits && defers(key, () -> range.merge(key, value, function), key, value)) {
+      return null;
+    }
     return update(
         key,
         function,
@@ -309,23 +309,11 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
       V old = seen.get(key);
       Object stored = seen.storedValue(key);
       V next = function.apply(old);
-      if ((old == null && next == null) || change(() -> swap(key, stored, next, isBlind))) {
+      if ((old == null && next == null)
+          || change(() -> SkipListEntry.swap(range, key, stored, next, isBlind))) {
         return next;
       }
     }
-  }
-
-  private boolean swap(K key, @Nullable Object expected, @Nullable V next, boolean isBlind) {
-    if (!Objects.equals(range.storedValue(key), expected)) {
-      return false;
-    } else if (next != null) {
-      range.put(stored(key, isBlind), next);
-      return true;
-    } else if (isBlind) {
-      new SkipListEntry(range, key).beforeDrop();
-    }
-    range.removeKey(key);
-    return true;
   }
 
   @Override

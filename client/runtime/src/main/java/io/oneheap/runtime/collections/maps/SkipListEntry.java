@@ -1,5 +1,11 @@
 package io.oneheap.runtime.collections.maps;
 
+import io.oneheap.runtime.sharing.Immutability;
+import io.oneheap.runtime.collections.contents.Orders;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.List;
+import static java.util.Objects.requireNonNull;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.EntryReads;
 import io.oneheap.runtime.collections.contents.Contents;
@@ -7,7 +13,7 @@ import io.oneheap.runtime.sharing.EntryOverwrites;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
-/** One key of a skip list, for the check on an atomic body's overwrites. */
+/** One key of a skip list, with the rules for a change to it. */
 record SkipListEntry(SortedSlotMap<?, ?> range, Object key) implements EntryReads.Entry {
   @Override
   public @Nullable Object in(Slots version) {
@@ -19,6 +25,33 @@ record SkipListEntry(SortedSlotMap<?, ?> range, Object key) implements EntryRead
     Comparator<Object> order =
         Contents.cast(range.comparator() != null ? range.comparator() : Comparator.naturalOrder());
     return order.compare(key, other) == 0;
+  }
+
+  /** The program's own comparison cannot wait, since the block may change what that reads. */
+  static boolean mayWait(SortedSlotMap<?, ?> range, Object key) {
+    return key instanceof Comparable
+        && Immutability.holdsForAllOf(key)
+        && Orders.isFixed(range.comparator(), key);
+  }
+
+  static List<Object> keysIn(@Nullable Object[] pairs) {
+    return IntStream.range(0, pairs.length / 2).mapToObj(i -> requireNonNull(pairs[2 * i])).toList();
+  }
+
+  /** Stores a function's result, under the list's lock, unless the value has changed. */
+  static <K, V> boolean swap(
+      SortedSlotMap<K, V> range, K key, @Nullable Object expected, @Nullable V next, boolean isBlind) {
+    if (!Objects.equals(range.storedValue(key), expected)) {
+      return false;
+    } else if (next != null) {
+      new SkipListEntry(range, key).beforeStore(isBlind);
+      range.put(key, next);
+      return true;
+    } else if (isBlind) {
+      new SkipListEntry(range, key).beforeDrop();
+    }
+    range.removeKey(key);
+    return true;
   }
 
   /** Precedes a store, under the list's lock. A plain one ignores the present value. */
