@@ -54,6 +54,11 @@ public final class DeferredAdditions {
 
   private long lookedAtNanos;
 
+  /** How many of them a line may have told of, and when one last counted for them all. */
+  private int told;
+
+  private long toldAtNanos;
+
   /** When the first of them was put off. */
   private long beganNanos;
 
@@ -80,6 +85,7 @@ public final class DeferredAdditions {
       additions = new ArrayList<>(2);
       locks = new HashSet<>(4);
       idleNanos = 0;
+      told = 0;
       beganNanos = System.nanoTime();
       count(1);
     }
@@ -111,6 +117,23 @@ public final class DeferredAdditions {
 
   public boolean areOn(Handle lock) {
     return locks.contains(lock);
+  }
+
+  /** Precedes a line. Returns the locks that are new since the last, or all if that was long ago. */
+  public List<Handle> takeUntold(long nowNanos, long lastsNanos) {
+    if (additions == null) {
+      return List.of();
+    } else if (told == 0 || nowNanos - toldAtNanos > lastsNanos) {
+      told = 0;
+      toldAtNanos = nowNanos;
+    }
+    List<Addition> untold = List.copyOf(additions.subList(told, additions.size()));
+    told = additions.size();
+    return untold.stream()
+        .filter(each -> !each.changesNothing.getAsBoolean())
+        .map(Addition::lock)
+        .distinct()
+        .toList();
   }
 
   /** Returns whether one more may wait. */

@@ -33,6 +33,12 @@ public final class Section {
   /** Set while an atomic body is running, here or for its caller on another node. */
   public @Nullable BodyReads bodyReads;
 
+  /** Set while the body is a task's run. */
+  public @Nullable BusyValues busyValues;
+
+  /** Whether it may have reserved a lock. */
+  public boolean hasReservations;
+
   /** The node's epoch of expiries and moves, when the section last checked its locks. */
   public long epoch;
 

@@ -161,7 +161,8 @@ final class Attempt {
   private long start(@Nullable Object task, Handle runLock) {
     try {
       List<Candidate> candidates = candidatesFor(task);
-      atomically(runLock, () -> callAndEnd(task, candidates));
+      node.lookUps.reserving.tryRun(
+ node.strand(), run.busyValues, () -> atomically(runLock, () -> callAndEnd(task, candidates)));
       return OVER;
     } catch (Undo undo) {
       return failed(task, undo.getCause(), runLock);

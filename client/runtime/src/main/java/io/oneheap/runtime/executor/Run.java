@@ -1,5 +1,6 @@
 package io.oneheap.runtime.executor;
 
+import io.oneheap.node.section.BusyValues;
 import io.oneheap.runtime.stored.Job;
 
 /**
@@ -19,6 +20,7 @@ final class Run {
   /** Orders the runs of one time as they came. */
   long number;
 
+  final BusyValues busyValues = new BusyValues();
   int faults;
   int mishaps;
   boolean hasWaitedForOthers;

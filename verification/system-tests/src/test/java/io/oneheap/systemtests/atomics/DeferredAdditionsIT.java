@@ -120,6 +120,36 @@ class DeferredAdditionsIT {
   }
 
   @Test
+  void butAReaderThatFollowsTheLineWaitsForTheAddition() {
+    one.run(
+        heap -> {
+          Bank bank = heap.root("followed", Bank::new);
+          var bytes = new ByteArrayOutputStream();
+          var handler = new StreamHandler(bytes, new SimpleFormatter());
+          Logger log = Logger.getAnonymousLogger();
+          log.addHandler(handler);
+          var seen =
+              new FutureTask<>(
+                  () -> {
+                    while (!bytes.toString(UTF_8).contains("Used")) {
+                      handler.flush();
+                    }
+                    return bank.isUsed;
+                  });
+          new Thread(seen).start();
+          log.info("The first line takes long");
+          transfer(
+              bank,
+              same -> {
+                same.isUsed = true;
+                log.info("Used");
+                Thread.sleep(100);
+              });
+          assertThat(seen.get()).isTrue();
+        });
+  }
+
+  @Test
   void norDoesAStackTrace() {
     one.run(
         heap ->

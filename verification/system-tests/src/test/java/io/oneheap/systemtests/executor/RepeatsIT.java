@@ -202,6 +202,35 @@ class RepeatsIT {
     assertThat(contentOf(node.process().log().toFile())).contains("skips this period");
   }
 
+  /** Each run waits a while for an addition to the counter that it has read. */
+  private record Report(AtomicInteger requests) implements Callable<Integer> {
+    @Override
+    public Integer call() throws InterruptedException {
+      int count = requests.get();
+      for (int i = 0; i < 20 && requests.get() == count; i++) {
+        Thread.sleep(10);
+      }
+      requests.set(0);
+      return count;
+    }
+  }
+
+  @Test
+  void aTaskThatResetsABusyCounterIsSaved_andLosesNoUpdate() {
+    cluster
+        .node()
+        .run(
+            heap -> {
+              AtomicInteger requests = heap.root("requests", AtomicInteger::new);
+              Future<Integer> reported = heap.executor("jobs").submit(new Report(requests));
+              int added = 0;
+              for (; !reported.isDone(); added++) {
+                requests.incrementAndGet();
+              }
+              assertThat(reported.get() + requests.get()).isEqualTo(added);
+            });
+  }
+
   @Test
   void aFailureThatCannotBeSavedStillEndsItsTask() {
     cluster
