@@ -1,5 +1,6 @@
 package io.oneheap.agent.shipping;
 
+import org.jspecify.annotations.Nullable;
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.ACC_NATIVE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
@@ -41,10 +42,23 @@ final class PlainMerges {
     while (last != null && last.getOpcode() < 0 && !(last instanceof FrameNode)) {
       last = last.getPrevious();
     }
+    if (last instanceof MethodInsnNode maker && maker.owner.equals(node.name)) {
+      last = lambdaIn(node, maker);
+    }
     return last instanceof InvokeDynamicInsnNode lambda
         && lambda.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")
         && lambda.desc.startsWith("()")
         && isPlain(node, (Handle) lambda.bsmArgs[1]);
+  }
+
+  /** An earlier pass has moved each such lambda into a method that only makes it. */
+  private static @Nullable AbstractInsnNode lambdaIn(ClassNode node, MethodInsnNode maker) {
+    return node.methods.stream()
+        .filter(method -> method.name.equals(maker.name) && method.name.startsWith("oneheap$make$"))
+        .flatMap(method -> Arrays.stream(method.instructions.toArray()))
+        .filter(InvokeDynamicInsnNode.class::isInstance)
+        .findFirst()
+        .orElse(null);
   }
 
   private static boolean isPlain(ClassNode node, Handle target) {

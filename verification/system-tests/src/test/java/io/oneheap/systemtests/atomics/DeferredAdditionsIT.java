@@ -1,6 +1,5 @@
 package io.oneheap.systemtests.atomics;
 
-import static io.oneheap.systemtests.executor.Board.until;
 import java.io.Serializable;
 import static io.oneheap.systemtests.atomics.Banks.LOCAL_MONITOR;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -507,7 +506,9 @@ class DeferredAdditionsIT {
           assertThat(isSeen).isTrue();
         };
     var block = one.start(heap -> transfer(heap.root(name, Bank::new), work));
-    other.run(heap -> until(() -> watcher.sees(heap.root(name, Bank::new))));
+    other.run(heap -> {
+ Bank bank = heap.root(name, Bank::new);
+ while (!watcher.sees(bank)) { Thread.sleep(10); } });
     one.run(heap -> isSeen = true);
     block.get();
   }

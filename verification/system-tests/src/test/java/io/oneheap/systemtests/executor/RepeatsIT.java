@@ -203,7 +203,7 @@ class RepeatsIT {
   }
 
   /** Each run waits a while for an addition to the counter that it has read. */
-  private record Report(AtomicInteger requests) implements Callable<Integer> {
+  private record Tally(AtomicInteger requests) implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
       int count = requests.get();
@@ -222,7 +222,7 @@ class RepeatsIT {
         .run(
             heap -> {
               AtomicInteger requests = heap.root("requests", AtomicInteger::new);
-              Future<Integer> reported = heap.executor("jobs").submit(new Report(requests));
+              Future<Integer> reported = heap.executor("jobs").submit(new Tally(requests));
               int added = 0;
               for (; !reported.isDone(); added++) {
                 requests.incrementAndGet();
