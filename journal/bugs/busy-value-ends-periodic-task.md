@@ -6,4 +6,4 @@
 - **Fix:** a periodic task logs that refusal, and is filed for its next run.
 - **Test:** `RepeatsIT.aPeriodicTaskOutlivesItsRefusals_andLosesNoUpdate`.
 - **Cost:** a periodic task that is always refused, as for a limit, does its outside work 13 times for each period.
-- **Not fixed:** no run is saved while the value stays busy, as the slow case `busy-value-refuses-task` shows. By reasoning, both ways out are worse. Saving the run loses updates. Taking the value's lock at the read can deadlock with a writer that holds a monitor which the task needs.
+- **Left:** no run was saved while the value stayed busy. See [busy-value-refuses-task](busy-value-refuses-task.md).

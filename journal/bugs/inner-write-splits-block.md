@@ -134,3 +134,19 @@ A plain block, and a volatile write or a `put` outside any block, differed by le
 **Left.** A skip list's waiting `put` of a key of the wrong class fails the section at its save, with a message that names the `ClassCastException`. One JVM throws at the call.
 
 **Tests.** `DeferredKeysIT`.
+
+## Merges and bulk calls
+
+An unused `putAll`, `addAll` or `getAndSet` now waits. So does a `merge` of an immutable value, if its function is written at the call and only does arithmetic on its arguments.
+That a function captures nothing is not enough: `(old, more) -> old / more` would throw at the block's end, and another could read a static field that has changed by then.
+
+| Still saved at once | Why |
+|---|---|
+| Any other function, as of `compute` | It could throw, or see the block's later writes |
+| `updateAndGet` and its kin | Callers take turns under a second lock, and a batch of additions takes only one for each |
+| `compareAndSet` | One that fails needs only a read lock. In a batch it would pass the write lock around |
+| A `putAll` past 1,024 keys | That is the bound on a batch's locks |
+
+**Cost.** A waiting `merge` is shipped to a hot key only if it is the block's one addition. With others, the batch takes the key's lock, as it does a counter's.
+
+**Tests.** Nine more kinds in `DeferredAdditionsIT.anAdditionIsSavedWithTheWholeBlockOrNotAtAll`, and `waitingMergesAddUp_andAFunctionThatCanThrowDoesSoAtItsCall`.

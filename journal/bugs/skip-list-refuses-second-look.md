@@ -6,4 +6,4 @@
 - **Fix:** a `get` of a skip list or a copy-on-write list follows the rule for [hash maps](checked-again-is-refused.md), for its own key or index. A read of the size or of another key excuses nothing.
 - **Test:** `BodyOverwritesIT.aBodyMayLookFirstAndReadAgainUnderALock`, and three more kinds of write that must still be refused.
 - **Cost:** such a `get` searches up to three times, once the body has taken a further lock.
-- **Left:** the first read still counts for all entries, as the manual says. So a body that reads one key, and puts another that has changed since, is refused unless it gets that under a lock: the slow case `skip-list-refuses-unread-key`.
+- **Left:** the first read counted for all entries, until [a later fix](skip-list-refuses-unread-key.md).

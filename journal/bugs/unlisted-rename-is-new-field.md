@@ -10,7 +10,7 @@
 As first landed, it also refused to cache a result with such a field, though an entry of the old shape is only a miss. Now a cached result may list the class, and the heap keeps the doubt.
 On that node an older object's field then throws, and on any other so does a first use outside a cache. That [left a way to lose data](cached-rename-stores-unread-field.md).
 
-The heap cannot tell which version is the older. If the newer one is the first ever to use the class, the older needs the line, as in `AddedFieldsIT.theNewVersionMayComeFirst`, which was given one.
+The heap cannot tell which version is the older. That [refused the older one](new-version-first-refuses-old.md), if the newer was the first ever to use the class.
 
 That entry lists what the latest version lacked. Without it, one removed string would make every later string need a line.
 Throwing only at the read of an older object was weighed. It would come late, after new objects had been stored that old nodes read as zero, and it would refuse deploys that were made on 0.3.0.

@@ -17,11 +17,9 @@ Only the last option was built. The others were weighed.
 The check is made under the write lock, at the call, so it needs no message. It compares values, so a change that was changed back refuses nothing.
 A shipped body goes back to its caller instead, and runs again there. An executor's task is a body, and is repeated as after any conflict.
 
-A skip list has one lock and many ways to be read, so the body keeps the version that it first read, and the write compares its own key. A copy-on-write list does the same.
+A skip list has one lock and many ways to be read, so the body keeps the versions and keys that it has read, and the write compares its own key. A copy-on-write list does the same.
 
 **Cost.** A digest of each value that a body reads from a concurrent map, an atomic or a volatile field, and 16 to 32 bytes for it until the body ends. Outside a body, each such call tests one field.
 Bodies that race are refused, also where the race was harmless, as with two that cache one value. A slow body on a busy key may be refused every time, so the exception names `merge` and a common lock.
-
-**Left.** A value that a task of the body has read is not checked.
 
 **Test.** `BodyOverwritesIT`.

@@ -36,6 +36,6 @@ A wait for a lock ends only once the holder's node says that nobody has left the
 
 **Cost.** A release tests whether one map is empty. While some thread reads the clock, a lock that has been awaited for 0.4 s costs a probe every 0.2 s.
 A real deadlock lasts until every stripe answers, and while any thread of the two nodes waits out a lease. A holder of 0.3.0 answers at once, so behind it the waiter's own 5 s decide.
-The wait of a third node in a chain is not seen. Additions had only their second for a bound on memory, so they are now saved at 262,144 calls.
+A chain through a third node [came later](../bugs/chain-to-dead-node-splits-block.md). Additions had only their second for a bound on memory, so they are now saved at 262,144 calls.
 
 **Tests.** `PatienceIT`, with a lease of 60 s. It does not reach `Clears`, `WritersGate`, `KeyTexts`, `Fences`, `ConstantFields` or `Moments`, whose own tests show only that a deadlock still ends.

@@ -70,7 +70,8 @@ public final class AdditionWeaver {
               ANY_SORT + "Set\\.(add|remove)" + OF_ONE_OBJECT,
               ANY_SORT + "Map\\.remove" + OF_ONE_OBJECT,
               ANY_SORT + "Map\\.(put|putIfAbsent|putAll|merge)\\(.*",
-              "(Collection|List|Queue|Deque|%sSet|concurrent/\\w+)\\.addAll".formatted(ANY_SORT) + OF_ONE_OBJECT));
+              "(Collection|List|Queue|Deque|%sSet|concurrent/\\w+)\\.addAll".formatted(ANY_SORT)
+                  + OF_ONE_OBJECT));
 
   /**
    * Beyond the {@link AllowList}, the calls that neither signal another thread nor wait for one.
@@ -104,7 +105,9 @@ public final class AdditionWeaver {
           QuietCode.Methods.synchronizes(className, method.name);
         } else if (unlocks(instruction)) {
           QuietCode.Methods.unlocks(className, method.name);
-        } else if (instruction instanceof MethodInsnNode call && isUnusedAddition(call) && (!call.name.equals("merge") || PlainMerges.include(node, call))) {
+        } else if (instruction instanceof MethodInsnNode call
+            && isUnusedAddition(call)
+            && (!call.name.equals("merge") || PlainMerges.include(node, call))) {
           unused.add(call);
         }
       }

@@ -1,25 +1,26 @@
 package io.oneheap.node.api;
 
-import io.oneheap.node.object.Handle;
-import io.oneheap.node.section.Strand;
-import io.oneheap.protocol.Mode;
-import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.HeapException;
-import io.oneheap.node.host.CoreRunner;
 import io.oneheap.node.engine.core.NodeCore;
 import io.oneheap.node.engine.locks.Reservations;
+import io.oneheap.node.host.CoreRunner;
+import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.BusyValues;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Mode;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a thread's {@link Reservations}. It may fail to, so no write may rest on one. */
 public final class Reserving {
   private static final long PATIENCE_OF_TASK_NANOS = 2_000_000_000;
-  private static final long PATIENCE_OF_LINE_NANOS = 250_000_000;
+  private static final long PATIENCE_OF_LINE_NANOS = 1_000_000_000;
 
-  /** After this long, a reader goes round the lock in any case. */
-  private static final long AFTER_LINE_NANOS = 1_000_000_000;
+  /** Outlasts the second for which a block may sleep, and the save that follows. */
+  private static final long AFTER_LINE_NANOS = 2_000_000_000;
 
   private final Node node;
   private final CoreRunner runner;
@@ -52,7 +53,7 @@ public final class Reserving {
    * reads one of those waits for it. A hot lock is left to the node that serves its calls.
    */
   public void beforeLine(Strand strand) {
-    for (Handle lock : strand.additions.takeUntold(System.nanoTime(), AFTER_LINE_NANOS / 2)) {
+    for (Handle lock : strand.additions.takeUntold()) {
       if (!lock.isShipped
           && !lock.isServed
           && !reserve(strand, lock, Mode.READ, AFTER_LINE_NANOS, PATIENCE_OF_LINE_NANOS)) {
@@ -70,14 +71,13 @@ public final class Reserving {
     Strand taker = node.newOwnStrand();
     Supplier<@Nullable Boolean> attempt =
         () -> {
-          boolean isRenewal = handle.lock != null && handle.lock.isReservedFor(owner.waiter);
-          if (!isRenewal && !core.acquire(taker, handle, Mode.WRITE)) {
+          if (!core.acquire(taker, handle, Mode.WRITE)) {
             return null;
           }
-          core.sections.reservations().begin(requireNonNull(handle.lock), owner.waiter, barred, nanos);
-          if (!isRenewal) {
-            core.sections.leaveUnused(taker, handle);
-          }
+          core.sections
+              .reservations()
+              .begin(requireNonNull(handle.lock), owner.waiter, barred, nanos);
+          core.sections.leaveUnused(taker, handle);
           return true;
         };
     owner.section.hasReservations = true;

@@ -1,9 +1,9 @@
 package io.oneheap.node.object;
 
-import java.util.Objects;
 import io.oneheap.protocol.Mode;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Lock} that finds the threads which wait for it. It needs the mutex. */

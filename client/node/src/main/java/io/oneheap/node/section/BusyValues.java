@@ -1,8 +1,8 @@
 package io.oneheap.node.section;
 
 import io.oneheap.node.object.Handle;
-import java.util.Map;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 

@@ -1,11 +1,10 @@
 package io.oneheap.node.section;
 
-import java.util.function.Supplier;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.object.Handle;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -54,10 +54,10 @@ public final class DeferredAdditions {
 
   private long lookedAtNanos;
 
-  /** How many of them a line may have told of, and when one last counted for them all. */
+  /** How many of them a line may have told of. */
   private int told;
 
-  private long toldAtNanos;
+  private Set<Handle> toldLocks = Set.of();
 
   /** When the first of them was put off. */
   private long beganNanos;
@@ -119,20 +119,21 @@ public final class DeferredAdditions {
     return locks.contains(lock);
   }
 
-  /** Precedes a line. Returns the locks that are new since the last, or all if that was long ago. */
-  public List<Handle> takeUntold(long nowNanos, long lastsNanos) {
+  /**
+   * Precedes a line. Returns each lock once, so that a long block does not keep readers waiting.
+   */
+  public List<Handle> takeUntold() {
     if (additions == null) {
       return List.of();
-    } else if (told == 0 || nowNanos - toldAtNanos > lastsNanos) {
-      told = 0;
-      toldAtNanos = nowNanos;
+    } else if (told == 0) {
+      toldLocks = new HashSet<>(4);
     }
     List<Addition> untold = List.copyOf(additions.subList(told, additions.size()));
     told = additions.size();
     return untold.stream()
         .filter(each -> !each.changesNothing.getAsBoolean())
         .map(Addition::lock)
-        .distinct()
+        .filter(toldLocks::add)
         .toList();
   }
 
@@ -183,6 +184,7 @@ public final class DeferredAdditions {
     if (due != null) {
       additions = null;
       locks = Set.of();
+      toldLocks = Set.of();
       progress = null;
       count(-1);
       requireNonNull(maker).accept(due);

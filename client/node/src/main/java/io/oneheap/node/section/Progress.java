@@ -1,16 +1,16 @@
 package io.oneheap.node.section;
 
 import io.oneheap.node.object.Handle;
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a long block that writes a value for others to watch, such as a heartbeat. That is one which
- * keeps overwriting its own waiting write, or keeps adding to it and writes nothing else. A block
- * that counts its other writes is not such, and stays whole.
+ * Finds a long block that writes a value for others to watch, such as a heartbeat. That is one
+ * which keeps overwriting its own waiting write, or keeps adding to it and writes nothing else. A
+ * block that counts its other writes is not such, and stays whole.
  */
 final class Progress {
   /** How long the block must have run, on the clock for deadlocks. No fault counts there. */

@@ -82,7 +82,8 @@ public final class AtomicHooks {
       Seals.breakOpen();
       AtomicKind.Step step = kind.addition(handle, method, call[3]);
       boolean overwrites = method.startsWith("set") || method.endsWith("Set");
-      Additions.deferUpdate(step.lock(), () -> write(step.call()), overwrites, kind.name(), call[3]);
+      Additions.deferUpdate(
+          step.lock(), () -> write(step.call()), overwrites, kind.name(), call[3]);
       return unused;
     }
     Additions.save();

@@ -162,7 +162,9 @@ final class Attempt {
     try {
       List<Candidate> candidates = candidatesFor(task);
       node.lookUps.reserving.tryRun(
- node.strand(), run.busyValues, () -> atomically(runLock, () -> callAndEnd(task, candidates)));
+          node.strand(),
+          run.busyValues,
+          () -> atomically(runLock, () -> callAndEnd(task, candidates)));
       return OVER;
     } catch (Undo undo) {
       return failed(task, undo.getCause(), runLock);

@@ -1,7 +1,5 @@
 package io.oneheap.runtime.fields;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.protocol.TypeTableFormat.Field;
 import io.oneheap.runtime.jvm.Installation;
@@ -12,10 +10,12 @@ import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.TypeTable;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +118,8 @@ public final class DroppedFields {
           throw OtherVersion.refusal(question);
         } else {
           refusalToStore = question;
-          types.register(doubtsEntry, dropped.stream().map(it -> doubtOf(added, it.name())).toList());
+          types.register(
+              doubtsEntry, dropped.stream().map(it -> doubtOf(added, it.name())).toList());
         }
       } else if (field != null && isNew && ofItsType.isEmpty() && isListedAsNew(field)) {
         news.add(mark("replacing", added));

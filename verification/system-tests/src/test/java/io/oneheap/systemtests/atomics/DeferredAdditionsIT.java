@@ -1,6 +1,5 @@
 package io.oneheap.systemtests.atomics;
 
-import java.io.Serializable;
 import static io.oneheap.systemtests.atomics.Banks.LOCAL_MONITOR;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import io.oneheap.systemtests.atomics.Banks.Signal;
 import io.oneheap.systemtests.atomics.Banks.Step;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.ByteArrayOutputStream;
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -506,9 +506,13 @@ class DeferredAdditionsIT {
           assertThat(isSeen).isTrue();
         };
     var block = one.start(heap -> transfer(heap.root(name, Bank::new), work));
-    other.run(heap -> {
- Bank bank = heap.root(name, Bank::new);
- while (!watcher.sees(bank)) { Thread.sleep(10); } });
+    other.run(
+        heap -> {
+          Bank bank = heap.root(name, Bank::new);
+          while (!watcher.sees(bank)) {
+            Thread.sleep(10);
+          }
+        });
     one.run(heap -> isSeen = true);
     block.get();
   }

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * The time after which the node takes a wait for a deadlock, and so may split a block or fail a
  * call. A fault must do neither. So this clock stands still while the JVM is paused, while a stripe
  * does not answer, and while a thread here waits for a lock in which no thread can be seen, as
- * during a dead node's lease. The node then hides its own threads from other nodes' clocks, so those
- * stand still too, along any chain of waits.
+ * during a dead node's lease. The node then hides its own threads from other nodes' clocks, so
+ * those stand still too, along any chain of waits.
  *
  * <p>A lock is <i>kept</i> for as long as nobody leaves it, by the clock of its holder's node. So a
  * long line of other threads is no deadlock either. The clock costs nothing unless it is read.

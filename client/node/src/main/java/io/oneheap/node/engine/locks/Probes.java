@@ -35,7 +35,8 @@ public final class Probes {
     int seconds = keptSeconds((int) ticket);
     if (lock != null
         && lock.isKeptByThreads()
-        && (seconds < 0 || (seconds == 0 ? !deadlocks.isHeldUp() : deadlocks.isKept(lock, seconds)))) {
+        && (seconds < 0
+            || (seconds == 0 ? !deadlocks.isHeldUp() : deadlocks.isKept(lock, seconds)))) {
       lock.foundTaken(memberships.nowMicros());
       grants.linkOf(lock).send(stripe -> stripe.busy(id, ticket));
     }

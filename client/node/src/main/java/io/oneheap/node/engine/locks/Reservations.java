@@ -1,14 +1,15 @@
 package io.oneheap.node.engine.locks;
 
-import io.oneheap.protocol.Mode;
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.node.object.Lock;
-import io.oneheap.node.object.Waiter;
-import io.oneheap.node.object.Ticks;
 import io.oneheap.node.object.Reservation;
+import io.oneheap.node.object.Ticks;
+import io.oneheap.node.object.Waiter;
+import io.oneheap.protocol.Mode;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.LinkedHashMap;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The locks that are kept for threads which will write under them soon. Unlike a hold, a
@@ -30,9 +31,9 @@ public final class Reservations {
     this.grants = grants;
   }
 
-  /** Reserves a lock that has a writer just now, or is this owner's already. */
+  /** Reserves a lock that has a writer just now. */
   public void begin(Lock lock, Waiter owner, Mode barred, long nanos) {
-    if (!lock.isHeld() && !lock.isReservedFor(owner)) {
+    if (!lock.isHeld()) {
       throw new IllegalStateException("Only a writer may reserve " + lock.handle);
     } else if (barred == Mode.WRITE || !lock.isAwaitedForWriting()) {
       lock.closeLane();
@@ -52,7 +53,10 @@ public final class Reservations {
 
   /** Ends all of one thread's. */
   public void end(Waiter owner) {
-    reserved.keySet().stream().filter(lock -> lock.isReservedFor(owner)).toList().forEach(this::end);
+    reserved.keySet().stream()
+        .filter(lock -> lock.isReservedFor(owner))
+        .toList()
+        .forEach(this::end);
   }
 
   void tick() {

@@ -1,12 +1,12 @@
 package io.oneheap.runtime.collections.buckets;
 
-import io.oneheap.runtime.collections.contents.Contents;
 import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
+import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.DeferredChanges;
 import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.Immutability;
@@ -36,12 +36,14 @@ final class DeferredEntries {
 
   /** The weaver announces a {@code merge} only if its function can run late. */
   static <K> boolean merge(BucketMap<K, ?> map, K key, Object value, Consumer<K> merge) {
-    if (!DeferredChanges.areAllowed(map.contents) || !Immutability.holdsForAllOf(requireNonNull(value))) {
+    if (!DeferredChanges.areAllowed(map.contents)
+        || !Immutability.holdsForAllOf(requireNonNull(value))) {
       return false;
     }
     Handle bucket = bucketOf(map, key);
     K kept = keyToKeep(map, bucket, key);
-    Additions.deferUpdate(bucket, () -> merge.accept(kept), false, map.contents.name(), kept, value);
+    Additions.deferUpdate(
+        bucket, () -> merge.accept(kept), false, map.contents.name(), kept, value);
     return true;
   }
 

@@ -1,6 +1,5 @@
 package io.oneheap.runtime.collections.maps;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.object.Slots;
@@ -10,7 +9,6 @@ import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.DeferredChanges;
 import io.oneheap.runtime.collections.contents.ManySaves;
-import io.oneheap.runtime.collections.contents.Orders;
 import io.oneheap.runtime.collections.maps.KeyRange.Bound;
 import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.BlindFunctions;
@@ -21,6 +19,7 @@ import io.oneheap.runtime.sharing.Places;
 import java.io.Serializable;
 import java.util.AbstractMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -144,7 +143,8 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
     return DeferredChanges.mayWait() && SkipListEntry.mayWait(range, key) && defer(change, stored);
   }
 
-  private <T extends @Nullable Object> boolean defer(Supplier<T> change, @Nullable Object... stored) {
+  private <T extends @Nullable Object> boolean defer(
+      Supplier<T> change, @Nullable Object... stored) {
     Arrays.stream(stored).forEach(Objects::requireNonNull);
     noteOwnWrite(); // A call that is walking the map then reads it again, which saves this.
     DeferredChanges.defer(contents(), () -> this.<T>change(change), stored);
@@ -172,9 +172,8 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
           keys.forEach(key -> stored(key, true));
           return range.putPairs(pairs);
         };
-    return waits && keys.stream().allMatch(key -> SkipListEntry.mayWait(range, key))
-        ? defer(put, pairs)
-        : change(put);
+    boolean areFixed = waits && keys.stream().allMatch(key -> SkipListEntry.mayWait(range, key));
+    return areFixed ? defer(put, pairs) : change(put);
   }
 
   /** Precedes a store, under the lock. A plain one ignores the key's value. Returns the key. */

@@ -1,16 +1,17 @@
 package io.oneheap.runtime.collections.maps;
 
-import io.oneheap.runtime.sharing.Immutability;
-import io.oneheap.runtime.collections.contents.Orders;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
+
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.EntryReads;
 import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.Orders;
 import io.oneheap.runtime.sharing.EntryOverwrites;
+import io.oneheap.runtime.sharing.Immutability;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One key of a skip list, with the rules for a change to it. */
@@ -35,12 +36,18 @@ record SkipListEntry(SortedSlotMap<?, ?> range, Object key) implements EntryRead
   }
 
   static List<Object> keysIn(@Nullable Object[] pairs) {
-    return IntStream.range(0, pairs.length / 2).mapToObj(i -> requireNonNull(pairs[2 * i])).toList();
+    return IntStream.range(0, pairs.length / 2)
+        .mapToObj(i -> requireNonNull(pairs[2 * i]))
+        .toList();
   }
 
   /** Stores a function's result, under the list's lock, unless the value has changed. */
   static <K, V> boolean swap(
-      SortedSlotMap<K, V> range, K key, @Nullable Object expected, @Nullable V next, boolean isBlind) {
+      SortedSlotMap<K, V> range,
+      K key,
+      @Nullable Object expected,
+      @Nullable V next,
+      boolean isBlind) {
     if (!Objects.equals(range.storedValue(key), expected)) {
       return false;
     } else if (next != null) {
