@@ -10,6 +10,8 @@ import java.nio.file.Path;
  * the gate.
  */
 public class Gate {
+  private static double sum;
+
   private volatile boolean open;
 
   public static void main(String[] args) throws Exception {
@@ -28,7 +30,9 @@ public class Gate {
           } else {
             System.out.println("opened");
           }
-          Thread.sleep(600);
+          for (int i = 0; i < 500_000_000; i++) {
+            sum = Math.sqrt(sum + i);
+          }
         }
       }
     } else {

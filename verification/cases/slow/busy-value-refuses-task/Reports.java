@@ -19,7 +19,7 @@ public class Reports implements Runnable {
   @Override
   public void run() {
     long count = requests.get();
-    for (long end = System.nanoTime() + 300_000_000; System.nanoTime() < end; ) {
+    for (long end = System.nanoTime() + 3_000_000_000L; System.nanoTime() < end; ) {
       LockSupport.parkNanos(10_000_000);
     }
     say("requests: " + count);

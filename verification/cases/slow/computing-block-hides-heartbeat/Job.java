@@ -5,15 +5,19 @@ import static check.Kit.expect;
 import static check.Kit.root;
 import static check.Kit.start;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /** A long job that shows that it is alive. */
 public class Job {
-  volatile long heartbeat;
+  final AtomicLong heartbeat = new AtomicLong();
+  double result;
 
   double work(boolean sleeps) throws InterruptedException {
     double sum = 0;
     synchronized (this) {
       for (long end = System.nanoTime() + 30_000_000_000L; System.nanoTime() < end; ) {
-        heartbeat = System.currentTimeMillis();
+        result = sum;
+        heartbeat.incrementAndGet();
         if (sleeps) {
           Thread.sleep(100);
         }
@@ -31,10 +35,10 @@ public class Job {
           Job job = root(args[0], Job::new);
           boolean sleeps = args[0].equals("sleeps");
           start(() -> job.work(sleeps));
-          for (long end = after(10); job.heartbeat == 0 && System.nanoTime() < end; ) {
+          for (long end = after(10); job.heartbeat.get() == 0 && System.nanoTime() < end; ) {
             Thread.sleep(100);
           }
-          expect("another thread sees a heartbeat within 10 s", job.heartbeat != 0);
+          expect("another thread sees a heartbeat within 10 s", job.heartbeat.get() != 0);
         });
   }
 }

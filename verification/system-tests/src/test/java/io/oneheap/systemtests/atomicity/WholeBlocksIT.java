@@ -419,7 +419,7 @@ class WholeBlocksIT {
   private static void payFee(Ledger ledger, Runnable meanwhile) {
     synchronized (ledger) {
       ledger.from -= 10;
-      ledger.attempts.getAndSet(1); // A set would wait, and be saved elsewhere.
+      ledger.attempts.compareAndSet(0, 1); // A set would wait, and be saved elsewhere.
       meanwhile.run();
       ledger.to += 10;
     }
