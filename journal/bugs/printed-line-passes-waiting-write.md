@@ -4,7 +4,7 @@
 - **Showed:** a block set a volatile field, printed that it had, and worked on for 0.6 s. A node that followed its output read the old value.
 - **Cause:** a line for a log saves no addition, or every block that logs would be split.
 - **Fix:** before such a line, the thread [reserves](../decisions/reservations.md) the locks of its additions. A reader then waits for the block's save.
-- **Test:** `DeferredAdditionsIT.butAReaderThatFollowsTheLineWaitsForTheAddition`.
+- **Test:** `WatchedBlocksIT.aReaderThatFollowsTheLineWaitsForTheAddition`.
 - **Cost:** a block that logs after an addition takes that grant at the line, and again at its end if a writer has come between. A block with no addition tests one static field for each line.
 - **Left:** a block that computes for over 1 s after its line, since a reader never waits longer for a writer that may be waiting for it. Also a queue, and a value that another thread writes meanwhile. The open case of this name shows the first.
 

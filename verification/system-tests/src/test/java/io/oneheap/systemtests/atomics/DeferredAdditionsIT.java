@@ -15,7 +15,6 @@ import io.oneheap.systemtests.atomics.Banks.Signal;
 import io.oneheap.systemtests.atomics.Banks.Step;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.ByteArrayOutputStream;
-import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -43,8 +42,6 @@ class DeferredAdditionsIT {
 
   private static TestNode one;
   private static TestNode other;
-  private static boolean isSeen;
-  private static double computed;
 
   @BeforeAll
   static void startNodes() {
@@ -116,36 +113,6 @@ class DeferredAdditionsIT {
                 bank -> System.err.printf("Counted %d%n", 1)));
 
     assertThat(stateOf("console")).isEqualTo("100+0, 0");
-  }
-
-  @Test
-  void butAReaderThatFollowsTheLineWaitsForTheAddition() {
-    one.run(
-        heap -> {
-          Bank bank = heap.root("followed", Bank::new);
-          var bytes = new ByteArrayOutputStream();
-          var handler = new StreamHandler(bytes, new SimpleFormatter());
-          Logger log = Logger.getAnonymousLogger();
-          log.addHandler(handler);
-          var seen =
-              new FutureTask<>(
-                  () -> {
-                    while (!bytes.toString(UTF_8).contains("Used")) {
-                      handler.flush();
-                    }
-                    return bank.isUsed;
-                  });
-          new Thread(seen).start();
-          log.info("The first line takes long");
-          transfer(
-              bank,
-              same -> {
-                same.isUsed = true;
-                log.info("Used");
-                Thread.sleep(100);
-              });
-          assertThat(seen.get()).isTrue();
-        });
   }
 
   @Test
@@ -474,47 +441,6 @@ class DeferredAdditionsIT {
           assertThat(bank.uses).isEqualTo(90);
         });
     replier.get();
-  }
-
-  @Test
-  void aBlockThatOnlyComputesShowsItsHeartbeatAndItsCount() {
-    assertShowsProgress(
-        bank -> {
-          bank.to++;
-          bank.uses = 1;
-        },
-        bank -> bank.uses == 1);
-    assertShowsProgress(bank -> bank.count.incrementAndGet(), bank -> bank.count.get() > 0);
-  }
-
-  private interface Watcher extends Serializable {
-    boolean sees(Bank bank);
-  }
-
-  /** The flag is plain, since reading a volatile one would save. */
-  private static void assertShowsProgress(Step write, Watcher watcher) {
-    String name = UUID.randomUUID().toString();
-    one.run(heap -> isSeen = false);
-    Step work =
-        bank -> {
-          for (int round = 0; round < 10_000 && !isSeen; round++) {
-            write.take(bank);
-            for (int i = 0; i < 1_000_000; i++) {
-              computed = Math.sqrt(computed + i);
-            }
-          }
-          assertThat(isSeen).isTrue();
-        };
-    var block = one.start(heap -> transfer(heap.root(name, Bank::new), work));
-    other.run(
-        heap -> {
-          Bank bank = heap.root(name, Bank::new);
-          while (!watcher.sees(bank)) {
-            Thread.sleep(10);
-          }
-        });
-    one.run(heap -> isSeen = true);
-    block.get();
   }
 
   @Test
