@@ -2,7 +2,7 @@
 
 **Problem.** A node or a command is given addresses, and no heap's id. If one address has gone to another heap, two heaps answer. See [the bug](../bugs/reused-address-joins-other-heap.md).
 
-**Rule.** A heap accounts for an address if it answers there, or lists it as a present or a former one. The heap that accounts for the most wins, and between equals the one that answers at more. A tie is refused.
+**Rule.** A heap accounts for an address if it answers there, or lists it as a present or a former one. The heap that accounts for the most wins, and between equals the one that answers at more. A tie is refused, unless both list the same servers. The first version refused that too, and so hid the better message for a stripe that was created anew, which `StripeSetupIT` caught.
 A node decides at once if a heap accounts for all, as it does in most clusters. Otherwise it waits until each has answered or failed once.
 
 Only the first of the other options was built.

@@ -51,13 +51,22 @@ public final class Seeds {
   public Optional<String> objectionTo(StripeList list) {
     return answers.entrySet().stream()
         .filter(other -> other.getValue().heap() != list.heap())
-        .filter(other -> byFit.compare(other.getValue(), list) >= 0)
+        .filter(other -> isRival(other.getValue(), list))
         .findFirst()
         .map(
             other ->
                 ("holds the heap %016x, but %s holds the heap %016x. Give the addresses of one"
                         + " heap only")
                     .formatted(list.heap(), other.getKey(), other.getValue().heap()));
+  }
+
+  /**
+   * Equals that list the same servers are one cluster with mixed directories. Its elections and its
+   * list of stripes judge that, and name the remedy.
+   */
+  private boolean isRival(StripeList other, StripeList list) {
+    int order = byFit.compare(other, list);
+    return order > 0 || (order == 0 && !other.topology().equals(list.topology()));
   }
 
   private long accountedFor(StripeList list) {
