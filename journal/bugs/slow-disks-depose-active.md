@@ -9,7 +9,7 @@
 | Rule | What was wrong | Now |
 |---|---|---|
 | An active yields if its disk forces nothing for 1 s while a mirror is ahead | A write behind the identity's takes two forces, and a mirror that is just as slow is often ahead | The stall must also be four times what each mirror takes over a force, as the active times it. That is the same test, `isClearlySlower`, as for a slow active |
-| Nodes complain of a link that stalls | Their pings waited unread while a check-in was saved. So each hand-over caused the complaints for the next | Each frame that waits unread gets a pong |
+| Nodes complain of a link that stalls | Their pings waited unread while a check-in was saved. So each hand-over caused the complaints for the next | What arrives meanwhile gets a pong at the next tick |
 | A bid ends after 500 ms | Each vote is forced first, so no bid could win until the timeouts had doubled | A bid lasts for four of the candidate's last log writes, if that is longer, and 4 s at most |
 
 The mirrors' pings could not serve for the first rule: they report an average that stops at 40 ms.

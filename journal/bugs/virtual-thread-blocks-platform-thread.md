@@ -9,6 +9,8 @@ Calls took 5 s and 25 s. Once the carrier stayed busy for over 30 s, and calls t
 **Cause.** Since 435fb2a8d, a busy node's platform threads sleep for its mutex in a monitor. Virtual threads do not sleep there, but they enter that monitor in `wakeNext`.
 From JDK 24 on, one that finds it taken gives up its carrier. The likely rest, which was not traced in the JVM: it is then chosen as the monitor's next owner, and nobody behind it is woken until it has run.
 
-**Not fixed yet.**
+**Fix.** Sleepers share no monitor. Each has its own, and stands in a queue that takes no lock, from which one waker removes it. If that waker then has no carrier, the sleeper looks again after 4 ms.
 
-**Case.** `verification/cases/slow/virtual-thread-blocks-platform-thread`. It rests on a race.
+**Cost.** Each sleep makes two small objects. That was not timed.
+
+**Test.** The case of this name. It rests on a race, and failed in four runs of six without the fix.

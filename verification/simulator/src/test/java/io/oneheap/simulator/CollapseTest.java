@@ -86,6 +86,24 @@ class CollapseTest {
   }
 
   @Test
+  void aMoveThatWaitsForAPausedNode() {
+    begin(3, 4, 16, 600);
+    SimulatedNode idle = sim.node("idle");
+    rush.start();
+    sim.world.runFor(3 * SECOND);
+    int rate = rateFor(SECOND);
+
+    SimulatedOperator.move(sim, sim.stripes.get(1), Partitions.parse("1"), 2, Integer.MAX_VALUE);
+    sim.await("the lull", () -> sim.trace.count("holdCalls") > 0);
+    var pause = sim.faults.pause(idle);
+    sim.world.runFor(SECOND);
+    assertThat(rateFor(SECOND)).isGreaterThan(rate * 2 / 3);
+
+    pause.heal();
+    sim.await("the move", () -> sim.owners.of(Ids.of(1, 1)) == 2);
+  }
+
+  @Test
   void anOutageThatOutlastsTheTimeLimit() {
     begin(3, 40, 16, 600);
     rush.start();

@@ -1,5 +1,7 @@
 package io.oneheap.node.host;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -13,7 +15,8 @@ import java.util.concurrent.locks.LockSupport;
  * shared lock. So there it sleeps until it is woken.
  *
  * <p>Virtual threads always poll. In a queue, one with no carrier would hold up those behind it,
- * which may be the ones that have the carriers.
+ * which may be the ones that have the carriers. For the same reason sleepers share no monitor,
+ * since virtual threads wake them.
  */
 final class Mutex {
   private static final int SPINS = 200;
@@ -25,14 +28,9 @@ final class Mutex {
   /** How long a virtual thread spins to keep its carrier. Getting one back can take far longer. */
   private static final long CARRIER_SPIN_NANOS = 2_000_000;
 
-  /** Where threads sleep. Its monitor guards changes to the count. */
-  private static final class Sleepers {
-    volatile int count;
-  }
-
   private final AtomicBoolean held = new AtomicBoolean();
-  private final Sleepers networkSleepers = new Sleepers();
-  private final Sleepers otherSleepers = new Sleepers();
+  private final Queue<Parker> networkSleepers = new ConcurrentLinkedQueue<>();
+  private final Queue<Parker> otherSleepers = new ConcurrentLinkedQueue<>();
   private final long longestSleepMillis;
   private volatile boolean isNodeBusy;
 
@@ -98,11 +96,10 @@ final class Mutex {
 
   /** Must follow each {@link #unlock}. The woken thread may displace this one. */
   void wakeNext() {
-    Sleepers next = networkSleepers.count > 0 ? networkSleepers : otherSleepers;
-    if (next.count > 0) {
-      synchronized (next) {
-        next.notify(); // That one wakes the next as it lets go.
-      }
+    Parker network = networkSleepers.poll();
+    Parker next = network != null ? network : otherSleepers.poll();
+    if (next != null) {
+      next.wake(); // That one wakes the next as it lets go.
     }
   }
 
@@ -149,24 +146,17 @@ final class Mutex {
     }
   }
 
-  @SuppressWarnings({"WaitNotInLoop", "NonAtomicVolatileUpdate"}) // The loop is the caller's.
   private void sleep(boolean first) {
-    Sleepers own = first ? networkSleepers : otherSleepers;
+    Queue<Parker> sleepers = first ? networkSleepers : otherSleepers;
     if (first) {
       isReserved = true;
     }
-    synchronized (own) {
-      own.count++;
-      try {
-        if (held.get() || (!first && isReserved)) {
-          own.wait(longestSleepMillis);
-        }
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-      } finally {
-        own.count--;
-      }
+    Parker own = new Parker();
+    sleepers.add(own);
+    if (held.get() || (!first && isReserved)) {
+      own.sleep(TimeUnit.MILLISECONDS.toNanos(longestSleepMillis));
     }
+    sleepers.remove(own);
   }
 
   private boolean tryLock(boolean first) {

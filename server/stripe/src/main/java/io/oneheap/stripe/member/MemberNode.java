@@ -24,6 +24,9 @@ public final class MemberNode {
   /** The highest stamp as of which this view has let the node read its covered copies. */
   public long coverLimit;
 
+  /** For how long nothing has come from the node. A healthy one renews four times a second. */
+  public long silentNanos;
+
   private Life life = Life.LIVE;
   private @Nullable NodeStream stream;
   private boolean hasBeenWelcomed;

@@ -32,6 +32,9 @@ final class Departure {
   /** Calls have this long to end in the first try, and this much longer in each further one. */
   private static final long CALLS_NANOS = 2_000_000_000;
 
+  /** A node that has missed a renewal may be paused, and the others must not wait for it. */
+  private static final long SILENT_NANOS = 500_000_000;
+
   /** After a failed try they have this long undisturbed, for each try so far. */
   private static final long REST_NANOS = 250_000_000;
 
@@ -150,7 +153,9 @@ final class Departure {
   /** No wait helps while a stripe is away that a call or a batch may need. */
   private void watch(Lull present, long elapsedNanos) {
     boolean waitingHelps = active.others().allOthers(active.others()::reaches);
-    if (present.isDisturbed() || (!present.holdsBatches() && nowNanos >= callsEndAtNanos)) {
+    if (present.isDisturbed()
+        || silentMember().isPresent()
+        || (!present.holdsBatches() && nowNanos >= callsEndAtNanos)) {
       endLull(present);
     } else if (waitingHelps && !present.holdsBatches()) {
       turnAtNanos = nowNanos + holdNanos;
@@ -162,6 +167,10 @@ final class Departure {
     }
   }
 
+  private Optional<MemberNode> silentMember() {
+    return active.members().stream().filter(each -> each.silentNanos >= SILENT_NANOS).findFirst();
+  }
+
   private void losePatience(long elapsedNanos) {
     patienceNanos -= elapsedNanos;
     if (patienceNanos < 0) {
@@ -171,9 +180,9 @@ final class Departure {
 
   /** A node that only the target counts would hold up the moved locks there, for a whole lease. */
   private void beginLullIfDue(Outflow stream) {
-    Optional<MemberNode> absent = active.absentMember();
+    Optional<MemberNode> absent = active.absentMember().or(this::silentMember);
     if (absent.isPresent()) {
-      step = "waiting for node " + absent.get() + " to check in or expire";
+      step = "waiting for node " + absent.get() + " to answer or expire";
     } else if (!isTargetSet || targetsNodes != active.digestOfNodes()) {
       step = "waiting for stripe " + order.target() + " to have the same nodes, and no older calls";
     } else if (stream.lagBytes() > CLOSE_BYTES) {
