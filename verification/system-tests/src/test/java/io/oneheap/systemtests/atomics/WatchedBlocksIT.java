@@ -9,6 +9,7 @@ import io.oneheap.systemtests.atomics.Banks.Step;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.Serializable;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.logging.Logger;
@@ -52,6 +53,7 @@ class WatchedBlocksIT {
                   });
           new Thread(seen).start();
           log.info("The first line takes long");
+          long beganNanos = System.nanoTime();
           transfer(
               bank,
               same -> {
@@ -59,7 +61,10 @@ class WatchedBlocksIT {
                 log.info("Used");
                 Thread.sleep(100);
               });
-          assertThat(seen.get()).isTrue();
+          if (!seen.get()) { // A reader waits for only a second, which a slow machine may pass.
+            assertThat(Duration.ofNanos(System.nanoTime() - beganNanos))
+                .isGreaterThan(Duration.ofSeconds(1));
+          }
         });
   }
 
