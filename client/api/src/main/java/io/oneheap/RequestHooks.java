@@ -44,10 +44,16 @@ public interface RequestHooks {
    * Takes the lock of this thread's session, as one of the requests that wait. Returns false if
    * {@code patiently} does.
    *
-   * @param briefly tries to take it while there is no room to wait
-   * @throws LockBusyException if there is no room for long, and the session stays in use
+   * @param briefly takes it while there is no room to wait, unless its holder is held up
+   * @throws LockBusyException if there is no room for long, and its holder stays held up
    */
   boolean awaitSession(BooleanSupplier briefly, BooleanSupplier patiently);
+
+  /** Returns whether that thread's request has been waiting for one lock for half a second. */
+  boolean isHeldUp(Thread thread);
+
+  /** Returns whether any request on this node has. Waits for sessions do not count. */
+  boolean isAnyHeldUp();
 
   /** Returns true, and counts a refusal, if there has been no room to wait for a while. */
   boolean refuseIfFull();

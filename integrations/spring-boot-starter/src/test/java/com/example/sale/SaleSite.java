@@ -1,5 +1,7 @@
 package com.example.sale;
 
+import io.oneheap.spring.output.ContainerPool;
+import org.apache.tomcat.util.threads.ThreadPoolExecutor;
 import com.example.unwatched.Payments;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -125,6 +127,17 @@ public class SaleSite {
       cart.seats++;
       return ++chosen.sold;
     }
+  }
+
+  /** One of a page's slow parts, which takes no lock but its session's. */
+  @GetMapping("/part")
+  void part(HttpSession session) throws InterruptedException {
+    Thread.sleep(400);
+  }
+
+  @GetMapping("/mostThreads")
+  int mostThreads(HttpServletRequest request) {
+    return ((ThreadPoolExecutor) ContainerPool.of(request).pool()).getMaximumPoolSize();
   }
 
   @GetMapping("/bookSoon")

@@ -37,7 +37,7 @@ public class Payments implements WebMvcConfigurer, HandlerInterceptor {
     return CHARGES.get();
   }
 
-  @GetMapping("/payUnwatched")
+  @GetMapping({"/payUnwatched", "/payUnwatched/{seat}"})
   int pay(String train) {
     charge();
     return sale.bookAsGuest(train);

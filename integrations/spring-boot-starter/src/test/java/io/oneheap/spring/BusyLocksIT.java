@@ -1,5 +1,6 @@
 package io.oneheap.spring;
 
+import java.util.stream.IntStream;
 import static io.oneheap.spring.OnTripSite.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +33,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class BusyLocksIT {
   private static final int THREADS = 12;
   private static final int BOUND = THREADS / 2;
+  private static final int SPARE_THREADS = 8 * BOUND;
   private static final String UNTOUCHED = "asked 0 and 0, got 0";
 
   private final List<CompletableFuture<HttpResponse<String>>> waiting = new ArrayList<>();
@@ -128,13 +130,13 @@ class BusyLocksIT {
     assertAsksAgain(customer().visit(site, "/book" + hot));
     long charges = site.number("/charges");
 
-    for (int i = 1; i <= BOUND / 2; i++) {
+    for (int i = 1; i <= SPARE_THREADS + BOUND / 2; i++) {
       waiting.add(send(new Client(), site, page.formatted(hot)));
       awaitWaiting(BOUND + i);
     }
 
     assertAsksAgain(new Client().visit(site, page.formatted(hot)));
-    assertThat(site.number("/charges")).isEqualTo(charges + BOUND / 2);
+    assertThat(site.number("/charges")).isEqualTo(charges + SPARE_THREADS + BOUND / 2);
     assertThat(site.get(page.formatted("?train=calm"))).isNotEmpty();
   }
 
@@ -172,16 +174,38 @@ class BusyLocksIT {
   }
 
   @Test
-  @ExpectedToFail(value = "busy-address-refuses-bystander", withExceptions = AssertionError.class)
   void aRequestForAnotherTrainIsServedAtTheSameAddress() {
     fillTheBound();
     assertAsksAgain(customer().visit(site, "/book" + hot));
-    for (int i = 1; i <= BOUND / 2; i++) {
+    for (int i = 1; i <= THREADS; i++) {
       waiting.add(payFor(hot.substring(hot.indexOf('=') + 1)));
       awaitWaiting(BOUND + i);
     }
 
     assertThat(payFor("calm").join().statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void requestsThatHavePaidAtDifferentPathsLeaveThreadsForOthers() {
+    fillTheBound();
+    for (int i = 0; i < 2 * THREADS; i++) {
+      waiting.add(send(new Client(), site, "/payUnwatched/" + i + hot));
+    }
+
+    awaitWaiting(BOUND + 2 * THREADS);
+    assertThat(site.get("/payUnwatched?train=calm")).isNotEmpty();
+    releaseAndExpectAllServed();
+    await(() -> site.number("/mostThreads") == THREADS);
+  }
+
+  @Test
+  void parallelRequestsThatOnlyWaitForTheirTurnAreNotRefused() {
+    Client page = customer();
+
+    List<CompletableFuture<HttpResponse<String>>> parts =
+        IntStream.rangeClosed(0, THREADS).mapToObj(any -> send(page, site, "/part")).toList();
+
+    assertThat(parts).map(part -> part.join().statusCode()).containsOnly(200);
   }
 
   private CompletableFuture<HttpResponse<String>> payFor(String train) {

@@ -1,5 +1,7 @@
 package io.oneheap.spring.output;
 
+import org.jspecify.annotations.Nullable;
+import jakarta.servlet.ServletRequest;
 import static java.util.Objects.requireNonNull;
 import static org.springframework.util.ReflectionUtils.findMethod;
 import static org.springframework.util.ReflectionUtils.invokeMethod;
@@ -107,6 +109,24 @@ public final class ServletContainer {
                 listener);
     callWithListener.accept("addEventListener");
     return () -> callWithListener.accept("removeEventListener");
+  }
+
+  /** Returns what runs this request, or null in another container. */
+  static @Nullable Object poolOf(ServletRequest request) {
+    ServletContext context = request.getServletContext();
+    Object resources = context.getAttribute(TOMCAT_RESOURCES);
+    if (resources != null) {
+      Object engine = call(call(call(resources, "getContext"), "getParent"), "getParent");
+      Object[] all = (Object[]) call(call(engine, "getService"), "findConnectors");
+      return Stream.of(all)
+          .filter(it -> all.length == 1 || call(it, "getLocalPort").equals(request.getLocalPort()))
+          .map(connector -> call(call(connector, "getProtocolHandler"), "getExecutor"))
+          .findFirst()
+          .orElse(null);
+    }
+    return findMethod(context.getClass(), JETTY_HANDLER) == null
+        ? null
+        : call(call(call(context, JETTY_HANDLER), "getServer"), "getThreadPool");
   }
 
   static Object call(Object target, String getter) {

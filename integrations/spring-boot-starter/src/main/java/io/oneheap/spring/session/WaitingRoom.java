@@ -1,5 +1,6 @@
 package io.oneheap.spring.session;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
 
 import io.oneheap.RequestHooks;
@@ -11,21 +12,31 @@ import java.util.function.BooleanSupplier;
 
 /**
  * The bound on the requests that wait for locks. The node refuses those that can be repeated. The
- * others wait beyond the bound, so more like them are kept out before any of their code has run.
- * Thread-safe.
+ * others wait beyond the bound, and the container gets a spare thread for each. Once those are used
+ * up, more like them are kept out before any of their code has run. Thread-safe.
  */
 final class WaitingRoom {
   /** Half of the threads that Tomcat and Jetty have by default. */
   static final int MOST_WAITING = 100;
 
+  /** How many times the bound may wait beyond it, at no cost in threads to other pages. */
+  static final int SPARE_ROOMS = 8;
+
+  /** See {@link SpareThreads#lend}. */
+  interface Lender {
+    @Nullable Runnable lend(HttpServletRequest request, int most);
+  }
+
   private final RequestHooks hooks;
+  private final Lender threads;
   private final int bound;
   private final WatchedCode code;
 
-  /** Counts the requests beyond the bound, each under its path and under its whole address. */
+  /** Counts the requests beyond the spare threads, by path and by whole address. */
   private final Map<String, Integer> overflow = new ConcurrentHashMap<>();
 
-  WaitingRoom(RequestHooks hooks, int bound) {
+  WaitingRoom(RequestHooks hooks, int bound, Lender threads) {
+    this.threads = threads;
     this.hooks = hooks;
     this.bound = bound;
     this.code = new WatchedCode(hooks);
@@ -41,6 +52,10 @@ final class WaitingRoom {
 
   /** Notes a request that waits beyond the bound. Returns what ends that. */
   Runnable overflow(HttpServletRequest request) {
+    Runnable takeBack = threads.lend(request, bound * SPARE_ROOMS);
+    if (takeBack != null) {
+      return takeBack;
+    }
     String path = String.valueOf(request.getRequestURI());
     String address = addressOf(request);
     // A burst on one address is kept out by that address, and must not close its whole path.

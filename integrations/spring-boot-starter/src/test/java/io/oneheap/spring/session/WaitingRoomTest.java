@@ -20,7 +20,8 @@ class WaitingRoomTest {
                   getClass().getClassLoader(),
                   new Class<?>[] {RequestHooks.class},
                   (self, method, arguments) -> isFull),
-          100);
+          100,
+          (request, most) -> null);
 
   @Test
   void aBurstOnOneAddressKeepsOutOnlyThat_whileItWaitsInAFullRoom() {
