@@ -1,5 +1,6 @@
 package com.example.fares;
 
+import org.springframework.cache.CacheManager;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ public class FareSite {
   private static final LocalDate DAY = LocalDate.of(2030, 1, 1);
 
   private final Fares fares;
+  private final CacheManager caches;
 
   /** What the methods give. */
   public record Fare(String route, int pence) {}
@@ -117,7 +119,8 @@ public class FareSite {
     public void forgetAll() {}
   }
 
-  FareSite(Fares fares) {
+  FareSite(Fares fares, CacheManager caches) {
+    this.caches = caches;
     this.fares = fares;
   }
 
@@ -150,6 +153,7 @@ public class FareSite {
       default -> {}
     }
     return switch (call) {
+      case "names" -> caches.getCacheNames();
       case "each" ->
           Arrays.asList(
               fares.all(),

@@ -1,5 +1,8 @@
 package com.example.moving;
 
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.Semaphore;
+import java.util.List;
 import com.example.moving.Visitor.Basket;
 import io.oneheap.spring.session.ImportResult;
 import io.oneheap.spring.session.OneHeapSessionRepository;
@@ -34,6 +37,7 @@ public class MovingSite {
   private final OneHeapSessionRepository sessions;
   private final Instant started = Instant.ofEpochMilli(System.currentTimeMillis());
   private final Set<String> expired = ConcurrentHashMap.newKeySet();
+  private final Set<String> loggedOut = ConcurrentHashMap.newKeySet();
 
   MovingSite(OneHeapSessionRepository sessions) {
     this.sessions = sessions;
@@ -63,10 +67,14 @@ public class MovingSite {
       }
       case "endless" -> session.setMaxInactiveInterval(Duration.ofSeconds(-1));
       case "odd" -> session.setAttribute("legacy", new Vector<>());
+      case "mixed" -> {
+        session.setAttribute("kinds", Visitor.allKinds());
+        session.setAttribute("locks", List.of(new ReentrantLock(), new Semaphore(1)));
+      }
       case "garbled" -> throw new IllegalStateException("Cannot deserialize");
       default -> {}
     }
-    return id.startsWith("missing") ? null : SerializationUtils.clone(session);
+    return id.startsWith("missing") || loggedOut.contains(id) ? null : SerializationUtils.clone(session);
   }
 
   @GetMapping("/import")
@@ -83,6 +91,16 @@ public class MovingSite {
     } catch (RuntimeException e) {
       return e.toString();
     }
+  }
+
+  @GetMapping("/logOutInOldStore")
+  void logOutInOldStore(String[] ids) {
+    loggedOut.addAll(List.of(ids));
+  }
+
+  @GetMapping("/hasAllKinds")
+  boolean hasAllKinds(HttpServletRequest request) {
+    return request.getSession().getAttribute("kinds").toString().equals(Visitor.allKinds().toString());
   }
 
   @GetMapping("/forget")

@@ -1,5 +1,12 @@
 package com.example.moving;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.AbstractMap;
 import java.io.Serializable;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
@@ -48,6 +55,30 @@ public final class Visitor {
       boolean isOwn = owners.get("all").contains(this);
       return view.stream().map(Line::seat).toList() + " " + searches + " " + days + " " + isOwn;
     }
+  }
+
+  /** Returns one of each further kind that can be shared, around a list that must be replaced. */
+  static ArrayList<Object> allKinds() {
+    List<String> seats = new ArrayList<>(List.of("4C"));
+    Set<String> keys = ConcurrentHashMap.newKeySet();
+    keys.add("4C");
+    return new ArrayList<>(
+        List.of(
+            keys,
+            Set.of(seats),
+            Map.of("out", seats),
+            Collections.singleton(seats),
+            Collections.singletonList(seats),
+            Collections.singletonMap("out", seats),
+            Collections.synchronizedList(seats),
+            Collections.synchronizedMap(new HashMap<>(Map.of("out", seats))),
+            Collections.unmodifiableSortedSet(new TreeSet<>(seats)),
+            new ConcurrentLinkedQueue<>(List.of(seats)),
+            new ArrayBlockingQueue<>(2, false, List.of(seats)),
+            new LinkedBlockingQueue<>(seats),
+            new PriorityBlockingQueue<>(seats),
+            new AbstractMap.SimpleEntry<>("out", seats),
+            new AtomicReference<>(seats)));
   }
 
   /** Every second visitor is logged in, and each user has two sessions. */

@@ -1,5 +1,7 @@
 package com.example.site;
 
+import org.springframework.web.socket.adapter.standard.StandardWebSocketSession;
+import org.apache.tomcat.websocket.Constants;
 import java.io.IOException;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.context.annotation.Configuration;
@@ -25,6 +27,15 @@ class Sockets extends AbstractSessionWebSocketMessageBrokerConfigurer<Session>
   public void registerWebSocketHandlers(WebSocketHandlerRegistry registry) {
     registry.addHandler(
         new TextWebSocketHandler() {
+          /** As if the JVM paused for longer than Tomcat allows for sending a close. */
+          @Override
+          public void afterConnectionEstablished(WebSocketSession socket) {
+            ((StandardWebSocketSession) socket)
+                .getNativeSession()
+                .getUserProperties()
+                .put(Constants.ABNORMAL_SESSION_CLOSE_SEND_TIMEOUT_PROPERTY, 0L);
+          }
+
           @Override
           protected void handleTextMessage(WebSocketSession socket, TextMessage message)
               throws IOException {

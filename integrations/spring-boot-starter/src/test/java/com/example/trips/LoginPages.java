@@ -1,5 +1,8 @@
 package com.example.trips;
 
+import io.oneheap.spring.session.OneHeapSession;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import static com.example.trips.TripSite.note;
 import static com.example.trips.TripSite.pause;
 
@@ -204,6 +207,30 @@ class LoginPages {
     return String.valueOf(session.getAttribute("verified"));
   }
 
+  @GetMapping("/marks")
+  @SuppressWarnings("unchecked")
+  Map<String, Boolean> marks(HttpSession session) {
+    if (session.getAttribute("marks") == null) {
+      session.setAttribute("marks", new ConcurrentHashMap<>());
+    }
+    return (Map<String, Boolean>) session.getAttribute("marks");
+  }
+
+  /** The member approves a login on a phone. */
+  @GetMapping("/approve")
+  void approve(String name, boolean withLock) {
+    for (OneHeapSession found : sessions.findByPrincipalName(name).values()) {
+      if (withLock) {
+        sessions.withLock(found.getId(), it -> it.<Trip.Train>getAttribute("train").free--);
+      } else {
+        found.setAttribute("verified", true);
+      }
+    }
+  }
+
+  @GetMapping("/unlocked/poll")
+  void poll() {}
+
   @GetMapping("/names")
   String names(HttpSession session) {
     return Collections.list(session.getAttributeNames()).toString();
@@ -245,6 +272,10 @@ class LoginPages {
     switch (String.valueOf(request.getParameter("then"))) {
       case "write" -> Trip.train(request.getSession()).free--;
       case "verify" -> verified(request.getSession(), true);
+      case "markInBean" -> basket.add(new String[] {"verified"});
+      case "markInCopy" -> Trip.of(request.getSession()).seats.append("verified");
+      case "markInMap" -> marks(request.getSession()).put("verified", true);
+      case "replace" -> request.getSession().setAttribute("marks", new ArrayList<>(List.of(true)));
       case "block" -> takeSeat(request.getSession());
       case "list" -> note(name + " has " + sessionsOf(name));
       case "fail" -> Trip.of(request.getSession()).extra = Thread.currentThread();

@@ -65,6 +65,18 @@ class ImportIT {
       assertThat(site.get("/import?ids=plain-60,plain-62")).startsWith("1 imported, 1 known");
       assertThat(shopper.get(site, "/basket")).contains("2A");
 
+      assertThat(site.get("/import?ids=mixed-1")).startsWith("1 imported");
+      assertThat(Client.withSession("mixed-1").get(site, "/hasAllKinds")).isEqualTo("true");
+
+      site.get("/import?ids=plain-100,plain-102");
+      Client moved = Client.withSession("plain-102");
+      moved.get(site, "/basket");
+      site.get("/logOutInOldStore?ids=plain-100,plain-102");
+      assertThat(site.get("/import?ids=plain-100,plain-102"))
+          .startsWith("0 imported, 1 known, 1 gone");
+      assertThat(Client.withSession("plain-100").get(site, "/basket")).isEqualTo("no session");
+      assertThat(moved.get(site, "/basket")).endsWith(BASKET);
+
       assertThat(site.get("/import?ids=brief-0")).startsWith("1 imported");
       await(() -> site.get("/expired").equals("[\"brief-0\"]"));
     }

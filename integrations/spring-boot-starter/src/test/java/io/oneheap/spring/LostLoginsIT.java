@@ -1,5 +1,6 @@
 package io.oneheap.spring;
 
+import java.util.Locale;
 import static io.oneheap.spring.Client.location;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +21,7 @@ import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 class LostLoginsIT extends OnTripSite {
   @Override
   String[] settings() {
-    return new String[] {"--oneheap.session.copied-attributes=trip", "--server.shutdown=immediate"};
+    return new String[] {"--oneheap.session.copied-attributes=trip", "--server.shutdown=immediate", "--oneheap.session.unlocked-paths=/unlocked/**"};
   }
 
   @ParameterizedTest
@@ -214,6 +215,45 @@ class LostLoginsIT extends OnTripSite {
     assertEverywhere("10 ");
   }
 
+  @CartesianTest
+  void norOneThatItHasMarkedInAnOlderAttribute(
+      @Values(strings = {"/ousting", "/migrating"}) String area,
+      @Values(strings = {"markInBean:basket", "markInCopy:trip", "markInMap:marks", "replace:marks"})
+          String howAndWhere) {
+    String[] mark = howAndWhere.split(":");
+    user.get(a, "/basket?add=" + gate);
+    user.get(a, "/marks");
+    logIn(area, user.copy(), a, "then=" + mark[0]).join();
+    logIn(area, user, b, "").join();
+
+    assertThat(user.get(a, "/names").toLowerCase(Locale.ROOT))
+        .contains("train")
+        .doesNotContain(mark[1]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/unlocked/poll", "/approve?withLock=true", "/approve?withLock=false"})
+  void norASessionThatHasBeenUsedOrChangedSinceTheLogin(String use) {
+    Client member = user.copy();
+    logInAs(gate, "/unlimited", member, a, "").join();
+    boolean isOwn = use.startsWith("/unlocked");
+    (isOwn ? member : new Client()).get(a, isOwn ? use : use + "&name=" + gate);
+    logInAs(gate, "/unlimited", user, b, "").join();
+
+    assertThat(user.get(a, "/names")).doesNotContain("train");
+    assertThat(member.get(b, "/names")).contains("train");
+  }
+
+  @Test
+  void anotherKindOfLoginWithTheSameNameGetsNothing() {
+    Client member = user.copy();
+    logInAs(gate, "/ousting", member, a, "").join();
+    logInAs(gate, "/unlimited", user, b, "").join();
+
+    assertThat(user.get(a, "/names")).doesNotContain("train");
+    assertThat(member.get(b, "/names")).contains("train");
+  }
+
   @Test
   @ExpectedToFail(value = "crashed-login-loses-cart", withExceptions = AssertionError.class)
   void aLaterChangeOfIdWhoseAnswerIsLostLeavesTheCart() {
@@ -259,13 +299,14 @@ class LostLoginsIT extends OnTripSite {
     try (SiteNode doomed = third()) {
       logIn(user.copy(), a, "").join();
       user.get(doomed, "/names");
-      var login = logIn(user, doomed, "then=block&after=" + gate);
+      var login = logIn(user, doomed, "then=list&after=" + gate);
       await(() -> doomed.events("at " + gate) == 1);
       doomed.process().kill();
       await(login::isDone);
     }
+    assertThat(user.get(b, "/id")).as("once the repeated login is saved").isEqualTo("none");
     logIn(user, b, "").join();
-    assertEverywhere("9 4C");
+    assertEverywhere("10 4C");
   }
 
   @Test

@@ -31,6 +31,11 @@ final class KnownClasses implements FrameworkHooks.Classes {
   private static final VarHandle WRAPPED_ARRAY = PrivateFields.find(LIST_OF_ARRAY, "a");
   private static final VarHandle WRAPPED_MAP =
       PrivateFields.find(Collections.unmodifiableMap(Map.of()).getClass(), "m");
+  private static final Class<?> LOCKED_COLLECTION =
+      Collections.synchronizedCollection(List.of()).getClass();
+  private static final Class<?> LOCKED_MAP = Collections.synchronizedMap(Map.of()).getClass();
+  private static final VarHandle IN_LOCKED_COLLECTION = PrivateFields.find(LOCKED_COLLECTION, "c");
+  private static final VarHandle IN_LOCKED_MAP = PrivateFields.find(LOCKED_MAP, "m");
 
   private final Renames renames = Installation.get().renames();
 
@@ -53,6 +58,10 @@ final class KnownClasses implements FrameworkHooks.Classes {
   public Object wrappedBy(Object view) {
     if (LIST_OF_ARRAY.isInstance(view)) {
       return WRAPPED_ARRAY.get(view);
+    } else if (LOCKED_COLLECTION.isInstance(view)) {
+      return IN_LOCKED_COLLECTION.get(view);
+    } else if (LOCKED_MAP.isInstance(view)) {
+      return IN_LOCKED_MAP.get(view);
     }
     return (view instanceof Map ? WRAPPED_MAP : WRAPPED_COLLECTION).get(view);
   }

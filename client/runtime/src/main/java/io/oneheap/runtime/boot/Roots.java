@@ -120,6 +120,14 @@ final class Roots {
     }
   }
 
+  /** Returns what follows a prefix in the names of the saved roots that begin with it. */
+  List<String> namesAfter(String prefix) {
+    return requireNonNull(node.apart(table::names)).stream()
+        .filter(name -> name.startsWith(prefix))
+        .map(name -> name.substring(prefix.length()))
+        .toList();
+  }
+
   /** Writes as a concurrent map does, so it is never saved without the thread's earlier writes. */
   boolean remove(String name) {
     Strand strand = node.strand();

@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentMap;
 
 /** The caches that this node has asked for. Thread-safe. Not for programs. */
 public final class SharedCaches {
-  private static final String ROOT_PREFIX = "oneheap/cache/";
+  public static final String ROOT_PREFIX = "oneheap/cache/";
 
   private final Heap heap;
   private final Map<String, Asked> byName = new ConcurrentHashMap<>();

@@ -1,5 +1,7 @@
 package io.oneheap.runtime.watch;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.api.Node;
@@ -22,6 +24,10 @@ public final class SharedWatches {
   private final Node node;
   private final Turns turns = new Turns();
   private final Map<Handle, Subject> subjects = new HashMap<>();
+
+  /** The watches that have begun in each strand's snapshot. */
+  private final Map<Strand, List<Watch>> owed = new ConcurrentHashMap<>();
+
   private boolean hasStarted;
 
   public SharedWatches(Node node) {
@@ -48,7 +54,34 @@ public final class SharedWatches {
       watch.close();
       throw e;
     }
+    catchUpIfBehind(watch);
     return watch;
+  }
+
+  /**
+   * What the caller shows first is of its moment, which may be older than the watch. In a snapshot
+   * the call must also come after that, or the older view would be the last.
+   */
+  private void catchUpIfBehind(Watch watch) {
+    Strand strand = node.strand();
+    if (strand.isInSnapshot()) {
+      owed.merge(
+          strand.snapshotOwner(),
+          List.of(watch),
+          (earlier, one) -> Stream.concat(earlier.stream(), one.stream()).toList());
+    } else if (strand.readView().isFixed()) {
+      turns.request(watch.call);
+    }
+  }
+
+  /** Call it as each {@code heap.snapshot} of this thread's ends. */
+  public void leftSnapshot() {
+    if (!owed.isEmpty() && !node.strand().isInSnapshot()) {
+      List<Watch> begun = owed.remove(node.strand());
+      if (begun != null) {
+        begun.forEach(watch -> turns.request(watch.call));
+      }
+    }
   }
 
   private synchronized Watch open(Handle handle, Runnable changed) {

@@ -1,5 +1,7 @@
 package io.oneheap.spring.cache;
 
+import java.util.stream.Stream;
+import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
 import java.util.Collection;
 import java.util.List;
@@ -11,13 +13,13 @@ import org.springframework.cache.CacheManager;
 /** Makes a cache in the heap for any name that is asked for. Thread-safe. */
 final class OneHeapCacheManager implements CacheManager {
   private final Heap heap;
-  private final String namespace;
+  private final String prefix;
   private final OneHeapCachingProperties settings;
   private final Map<String, OneHeapCache> caches = new ConcurrentHashMap<>();
 
   OneHeapCacheManager(Heap heap, String namespace, OneHeapCachingProperties settings) {
     this.heap = heap;
-    this.namespace = namespace;
+    this.prefix = "spring/" + namespace + "/";
     this.settings = settings;
     settings.caches().keySet().forEach(this::getCache);
   }
@@ -26,7 +28,7 @@ final class OneHeapCacheManager implements CacheManager {
   public Cache getCache(String name) {
     OneHeapCache cache = caches.get(name);
     if (cache == null) {
-      String inHeap = "spring/" + namespace + "/" + name;
+      String inHeap = prefix + name;
       cache =
           new OneHeapCache(
               name, heap.cache(inHeap, settings.lifeOf(name), settings.maxEntriesOf(name)));
@@ -35,8 +37,10 @@ final class OneHeapCacheManager implements CacheManager {
     return cache.forCall(); // Spring asks anew for each call of a cached method.
   }
 
+  /** Any node may have made a cache. The {@link Heap} bean may be the program's own wrapper. */
   @Override
   public Collection<String> getCacheNames() {
-    return List.copyOf(caches.keySet());
+    List<String> inHeap = ((FrameworkHooks) Heap.connect()).cacheNames(prefix);
+    return Stream.concat(caches.keySet().stream(), inHeap.stream()).distinct().sorted().toList();
   }
 }

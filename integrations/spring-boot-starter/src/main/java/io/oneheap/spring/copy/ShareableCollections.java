@@ -1,5 +1,10 @@
 package io.oneheap.spring.copy;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Map;
+import java.util.Collections;
+import java.util.AbstractMap;
+import io.oneheap.spring.stored.ImportedParts;
 import static io.oneheap.spring.copy.Shape.cast;
 import static java.util.Objects.requireNonNull;
 import static org.springframework.beans.BeanUtils.instantiateClass;
@@ -42,6 +47,11 @@ final class ShareableCollections {
           CopyOnWriteArraySet.class,
           ConcurrentSkipListMap.class,
           ConcurrentSkipListSet.class);
+
+  private static final String READ_ONLY_VIEW = "java.util.Collections$Unmodifiable";
+  private static final String SYNCHRONIZED_VIEW = "java.util.Collections$Synchronized";
+  private static final String SINGLETON = "java.util.Collections$Singleton";
+  private static final String IMMUTABLE = "java.util.ImmutableCollections$";
 
   private static final ClassValue<List<Field>> FIELDS =
       new ClassValue<>() {
@@ -92,10 +102,8 @@ final class ShareableCollections {
       Arrays.setAll(array, index -> replace(array[index]));
     } else if (JdkShapes.isListOfArray(type)) {
       replace(classes.wrappedBy(object));
-    } else if (JdkShapes.isView(object)) {
-      return rebuild(object, JdkShapes.view(type, classes));
-    } else if (Shapes.isJdk(type)) {
-      return rebuild(object, JdkShapes.of(type));
+    } else if (Shapes.isJdk(plain)) {
+      return replaceJdks(object, plain);
     } else if (type == plain && !(object instanceof Enum) && classes.isShareable(type)) {
       if (type.isRecord()) {
         return rebuildRecord(object);
@@ -103,6 +111,51 @@ final class ShareableCollections {
       FIELDS.get(type).forEach(field -> replaceIn(object, field));
     }
     return object;
+  }
+
+  private Object replaceJdks(Object object, Class<?> plain) {
+    Collection<?> empty = ImportedParts.emptyLike(object, plain);
+    String name = object.getClass().getName();
+    if (empty != null) {
+      return copyInto(empty, object);
+    } else if (object instanceof AtomicReference<?> held) {
+      AtomicReference<@Nullable Object> same = cast(held);
+      same.set(replace(held.get()));
+      return held;
+    } else if (name.startsWith(READ_ONLY_VIEW) || name.startsWith(SYNCHRONIZED_VIEW)) {
+      return rewrap(object);
+    } else if (name.startsWith(SINGLETON) || name.startsWith(IMMUTABLE)) {
+      return rebuildImmutable(object, name.startsWith(SINGLETON));
+    } else if (plain == AbstractMap.SimpleEntry.class && object instanceof Map.Entry<?, ?> entry) {
+      return new AbstractMap.SimpleEntry<>(replace(entry.getKey()), replace(entry.getValue()));
+    }
+    Object synchronizer = ImportedParts.synchronizerLike(object);
+    return synchronizer != null ? synchronizer : rebuild(object, JdkShapes.of(object.getClass()));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Object rewrap(Object view) {
+    Object wrapped = classes.wrappedBy(view);
+    Object replaced = requireNonNull(replace(wrapped));
+    if (view.getClass().getName().startsWith(SYNCHRONIZED_VIEW)) {
+      return ImportedParts.synchronizedLike(view, replaced);
+    }
+    return replaced == wrapped ? view : ImportedParts.readOnlyLike(view, replaced);
+  }
+
+  private Object rebuildImmutable(Object collection, boolean isSingleton) {
+    @Nullable Object[] parts = Containers.contents(collection);
+    List<@Nullable Object> replaced = replaceAll(parts);
+    if (areSame(parts, replaced)) {
+      return collection;
+    } else if (collection instanceof Map) {
+      return isSingleton
+          ? Collections.singletonMap(replaced.get(0), replaced.get(1))
+          : Map.copyOf(JdkShapes.put(new LinkedHashMap<>(), replaced));
+    } else if (collection instanceof Set) {
+      return isSingleton ? Collections.singleton(replaced.get(0)) : Set.copyOf(replaced);
+    }
+    return isSingleton ? Collections.singletonList(replaced.get(0)) : replaced.stream().toList();
   }
 
   private Object emptyLike(Object original, Class<?> made) {
@@ -134,7 +187,7 @@ final class ShareableCollections {
         : JdkShapes.put(cast(empty), contents);
   }
 
-  /** For what is made from its parts, such as a {@code List.of} or an {@code Optional}. */
+  /** For what is made from its parts, such as an {@code Optional}. */
   private Object rebuild(Object object, @Nullable Shape shape) {
     if (shape == null || shape.canChange()) {
       return object;

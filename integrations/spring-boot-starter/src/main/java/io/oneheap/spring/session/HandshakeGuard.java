@@ -22,7 +22,7 @@ import org.springframework.web.socket.sockjs.transport.TransportHandlingSockJsSe
 /**
  * Refuses a WebSocket that would keep a copied attribute which can change. The socket would neither
  * see the session's changes nor save its own. This runs after each endpoint's own interceptors. It
- * also gives each endpoint {@link SavingSockets}.
+ * also gives each endpoint {@link SavingSockets} and {@link TiedSockets}.
  */
 final class HandshakeGuard implements BeanPostProcessor, HandshakeInterceptor {
   private final Supplier<Store> store;
@@ -47,6 +47,10 @@ final class HandshakeGuard implements BeanPostProcessor, HandshakeInterceptor {
       plain.setHandshakeInterceptors(after(plain.getHandshakeInterceptors()));
     } else if (handler instanceof SockJsHttpRequestHandler sockJs
         && sockJs.getSockJsService() instanceof TransportHandlingSockJsService service) {
+      if (!(sockJs.getWebSocketHandler() instanceof TiedSockets)) { // It has no setter either.
+        new DirectFieldAccessor(sockJs)
+            .setPropertyValue("webSocketHandler", tied(sockJs.getWebSocketHandler()));
+      }
       service.setHandshakeInterceptors(after(service.getHandshakeInterceptors()));
     }
   }
@@ -56,8 +60,12 @@ final class HandshakeGuard implements BeanPostProcessor, HandshakeInterceptor {
     WebSocketHandler handler = endpoint.getWebSocketHandler();
     if (!(handler instanceof SavingSockets)) {
       new DirectFieldAccessor(endpoint)
-          .setPropertyValue("wsHandler", new SavingSockets(handler, () -> store.get().outlets()));
+          .setPropertyValue("wsHandler", new SavingSockets(tied(handler), () -> store.get().outlets()));
     }
+  }
+
+  private WebSocketHandler tied(WebSocketHandler handler) {
+    return new TiedSockets(handler, () -> store.get().sockets());
   }
 
   private List<HandshakeInterceptor> after(List<HandshakeInterceptor> others) {
@@ -84,6 +92,10 @@ final class HandshakeGuard implements BeanPostProcessor, HandshakeInterceptor {
               throw refusal(name, value);
             }
           });
+      OneHeapHttpSession session = exchange.session();
+      if (session != null) {
+        TiedSockets.noteSession(attributes, session.view().stored());
+      }
       exchange.prepareResponse(); // Jetty opens the socket even if a later save fails.
     }
     return true;

@@ -26,7 +26,7 @@ import java.util.concurrent.locks.Lock;
  * @param marks has every id that has been imported
  * @param time when the timetable looks at all these sessions
  */
-record ImportBatch(Store store, Map<String, Boolean> marks, long time, List<Incoming> sessions) {
+record ImportBatch(Store store, Map<String, Object> marks, long time, List<Incoming> sessions) {
   /** Requests take the same keys in other orders. The import gives way, so that none deadlocks. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -97,7 +97,7 @@ record ImportBatch(Store store, Map<String, Boolean> marks, long time, List<Inco
     for (Incoming session : sessions) {
       if (!marks.containsKey(session.id)
           && (store.table().find(session.id) != null || add(session, outcome))) {
-        marks.put(session.id, true);
+        marks.put(session.id, session.times.accessedWallMillis);
       }
     }
     store.table().timetable().fileTogether(time, outcome.added);

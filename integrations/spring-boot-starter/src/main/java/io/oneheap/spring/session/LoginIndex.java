@@ -106,6 +106,13 @@ final class LoginIndex {
     return Login.in(session.getAttribute(SECURITY_CONTEXT));
   }
 
+  /** Of two sessions that are listed under one name. */
+  boolean hasSameUser(OneHeapSession other) {
+    return !HAS_SECURITY
+        || SameUser.in(
+            session.readableAttribute(SECURITY_CONTEXT), other.readableAttribute(SECURITY_CONTEXT));
+  }
+
   /** Lists the session under its present login, unless that would save a change of id early. */
   private void index(boolean isSetAnew) {
     Runnable takeOver = isSetAnew ? findOrphans() : () -> {};

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.springframework.util.ClassUtils;
 import org.springframework.util.DigestUtils;
 import org.springframework.util.ReflectionUtils;
 
@@ -29,7 +28,8 @@ import org.springframework.util.ReflectionUtils;
  * same user, takes the attributes over. Whoever has planted that id lacks the password.
  *
  * <p>A password must not gain what only a second factor has earned. So the id of a session that has
- * a user is not noted, and what the login itself has put in the session stays behind. Thread-safe.
+ * a user is not noted, and what the login itself has set or changed stays behind. Any later use or
+ * change of the session ends the recovery. Thread-safe.
  */
 final class LostLogins {
   /** A visitor may change an id many times before the login. The oldest ones are kept. */
@@ -50,7 +50,7 @@ final class LostLogins {
 
   private volatile @Nullable OneHeapSession live;
 
-  /** The attributes that this request has added, or given another plain value. */
+  /** The attributes that this request has added, replaced or changed. */
   private final Set<String> added = ConcurrentHashMap.newKeySet();
 
   /** The session in which this request has noted earlier ids. */
@@ -90,14 +90,25 @@ final class LostLogins {
       toNote = earlier.stream().limit(MOST_NOTED).toList();
       return false;
     }
-    return session.locked(
-        () -> {
-          boolean isStillItsId = stored.id().equals(id);
-          if (isStillItsId) {
-            stored.earlierIds(List.of());
-          }
-          return isStillItsId;
-        });
+    return session.locked(() -> stored.id().equals(id) && forgetIn(stored));
+  }
+
+  static boolean isOrphan(StoredSession stored) {
+    return stored.principal() != null && !stored.earlierIds().isEmpty();
+  }
+
+  /** Returns whether it was an orphan, which it is no more. Needs its lock. */
+  static boolean forgetIn(StoredSession stored) {
+    boolean wasOrphan = isOrphan(stored);
+    if (wasOrphan) {
+      stored.earlierIds(List.of());
+    }
+    return wasOrphan;
+  }
+
+  /** Returns whether this request has given that session its id, and noted earlier ones. */
+  boolean hasNoted(StoredSession stored) {
+    return stored.equals(notedIn);
   }
 
   /** Call it before the request gives a session an id, so that both are in one batch. */
@@ -118,11 +129,50 @@ final class LostLogins {
       return;
     }
     Object before = found == null ? null : found.copies().stored(name);
-    boolean isNew =
-        before == null
-            || (ClassUtils.isSimpleValueType(before.getClass()) && !before.equals(value));
-    if (isNew && added.add(name) && stored.equals(notedIn)) {
+    if (!isSame(before, value) && added.add(name) && stored.equals(notedIn)) {
       stored.addedAtLogin(List.copyOf(added));
+    }
+  }
+
+  /** A login that migrates sets each attribute again, as it is. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isSame(@Nullable Object before, Object value) {
+    if (before instanceof StoredCopy copy) {
+      Origin origin = store.origins().get(value);
+      return origin != null && origin.copy.equals(copy);
+    }
+    return before == value
+        || (before != null && !store.hooks().isShared(before) && before.equals(value));
+  }
+
+  /**
+   * Call it before each batch of the request's own thread. The attributes that this changes are
+   * noted in the same batch, since a mark inside one looks like a seat in a cart.
+   */
+  void publishing() {
+    StoredSession stored = notedIn;
+    if (stored == null || stored.earlierIds().isEmpty() || !store.locks().isHeld(stored)) {
+      return;
+    }
+    OneHeapSession found = live;
+    if (found != null && !found.stored().equals(stored)) {
+      addChangedIn(found);
+    }
+    OneHeapSession own = store.view(stored, null);
+    if (own != null) {
+      addChangedIn(own);
+      if (!stored.addedAtLogin().containsAll(added)) {
+        stored.addedAtLogin(List.copyOf(added));
+      }
+    }
+  }
+
+  private void addChangedIn(OneHeapSession session) {
+    for (String name : session.storedNames()) {
+      Object value = added.contains(name) ? null : session.copies().stored(name);
+      if (value != null && !isOfLogin(name, value) && store.hooks().leadsToOwnWrite(value)) {
+        added.add(name);
+      }
     }
   }
 
@@ -205,12 +255,12 @@ final class LostLogins {
     OneHeapSession view = store.view(orphan.stored, null);
     Map<String, Object> from = orphan.stored.attributes();
     Map<String, Object> to = heir.stored().attributes();
-    if (view == null || from == null || to == null || !isStill(orphan)) {
+    if (view == null || from == null || to == null || !isStill(orphan) || !heir.index().hasSameUser(view)) {
       return false;
     }
     for (String name : List.copyOf(from.keySet())) {
       Object value = view.copies().stored(name);
-      if (value == null || isOfLogin(name, value) || orphan.stored.addedAtLogin().contains(name)) {
+      if (value == null || isOfLogin(name, value) || staysIn(orphan.stored, name)) {
         continue;
       }
       Object own = heir.copies().stored(name);
@@ -233,6 +283,14 @@ final class LostLogins {
             .limit(2 * MOST_NOTED)
             .toList());
     return store.end(orphan.stored, false);
+  }
+
+  /** A bean's destroy method stays with that bean. */
+  private static boolean staysIn(StoredSession orphan, String name) {
+    String prefix = SessionEvents.DESTRUCTION_CALLBACK_NAME_PREFIX;
+    return orphan
+        .addedAtLogin()
+        .contains(name.startsWith(prefix) ? name.substring(prefix.length()) : name);
   }
 
   private void note(StoredSession stored, List<String> digests) {

@@ -35,6 +35,9 @@ final class ReleasedCopies implements Releases {
         () -> {
           visits.blocks().publishing(() -> forEachSession(ReleasedCopies::joinBatch));
           if (visit != null) {
+            if (visit.isDispatching()) {
+              visit.lostLogins().publishing();
+            }
             visit.indexLogin();
           }
         });

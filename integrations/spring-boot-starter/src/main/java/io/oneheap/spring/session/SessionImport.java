@@ -1,5 +1,7 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.spring.stored.StoredSession;
+import io.oneheap.HeapException;
 import io.oneheap.spring.session.ImportBatch.Incoming;
 import io.oneheap.spring.session.ImportBatch.Times;
 import io.oneheap.spring.session.ImportResult.Refusal;
@@ -30,7 +32,7 @@ final class SessionImport {
 
   private final Store store;
   private final Function<String, ? extends @Nullable Session> source;
-  private final Map<String, Boolean> marks;
+  private final Map<String, Object> marks;
   private final ImportTally tally = new ImportTally();
   private final Semaphore idleWorkers = new Semaphore(WORKERS);
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
@@ -96,18 +98,52 @@ final class SessionImport {
     idleWorkers.release(WORKERS);
   }
 
-  /** A marked id is not even read. The batch looks again, under the mark's lock. */
+  /** The batch looks again, under the mark's lock. */
   private void take(List<String> ids) {
     ids.forEach(id -> store.hooks().expectKey(marks, id, true));
-    List<String> unmarked = ids.stream().filter(id -> !marks.containsKey(id)).toList();
-    tally.add(0, ids.size() - unmarked.size(), 0);
-    for (String id : unmarked) {
+    for (String id : ids) {
+      Object mark = marks.get(id);
+      if (mark != null) {
+        takeLogout(id, mark);
+        continue;
+      }
       Incoming session = read(id);
       ImportBatch ready = session == null ? null : gather(session);
       if (ready != null) {
         ready.save(tally);
       }
     }
+  }
+
+  /**
+   * Ends a session that the source has lost before its time. Once a visit here is on record, the
+   * source has no say, and is not read.
+   */
+  private void takeLogout(String id, Object mark) {
+    StoredSession stored = store.table().find(id);
+    boolean isGone;
+    try {
+      isGone =
+          stored != null
+              && mark.equals(stored.accessedWallMillis())
+              && source.apply(id) == null
+              && !hasTimedOut(stored);
+    } catch (HeapException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      tally.refuse(new Refusal(id, null, NestedExceptionUtils.getMostSpecificCause(e).toString()));
+      return;
+    }
+    if (isGone) {
+      store.delete(id);
+    }
+    tally.add(0, isGone ? 0 : 1, isGone ? 1 : 0);
+  }
+
+  /** Such a one may yet live here, by an access that was too soon to be recorded. */
+  private static boolean hasTimedOut(StoredSession stored) {
+    long timeout = stored.timeout().toMillis();
+    return timeout > 0 && System.currentTimeMillis() - stored.accessedWallMillis() >= timeout;
   }
 
   /** Returns null if it has counted the session as gone or refused. */

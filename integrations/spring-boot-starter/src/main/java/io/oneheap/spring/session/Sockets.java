@@ -16,7 +16,7 @@ import java.util.concurrent.Executor;
 final class Sockets {
   private static final Duration POLL = Duration.ofMillis(250);
 
-  private final Map<String, Tie> ties = new ConcurrentHashMap<>();
+  private final Map<Object, Tie> ties = new ConcurrentHashMap<>();
 
   private final SessionTable table;
 
@@ -39,11 +39,11 @@ final class Sockets {
   }
 
   /** Runs {@code close} once the session has ended. It replaces an earlier tie of that name. */
-  void tie(String name, StoredSession session, Runnable close) {
+  void tie(Object name, StoredSession session, Runnable close) {
     ties.put(name, new Tie(session, close));
   }
 
-  void untie(String name) {
+  void untie(Object name) {
     ties.remove(name);
   }
 

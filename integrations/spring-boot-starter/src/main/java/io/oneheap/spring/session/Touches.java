@@ -33,14 +33,19 @@ final class Touches {
 
   private record Arrival(List<String> ids, long nanos) {}
 
-  /** When some requests of one session began and ended, and the longest pause between them. */
-  private record Use(long firstNanos, long lastNanos, long pauseNanos) {
+  /**
+   * When some requests of one session began and ended, and the longest pause between them.
+   *
+   * @param isKnown whether a client has sent the id, and so knows it
+   */
+  private record Use(long firstNanos, long lastNanos, long pauseNanos, boolean isKnown) {
     Use and(Use other) {
       long between = Math.max(other.firstNanos - lastNanos, firstNanos - other.lastNanos);
       return new Use(
           Math.min(firstNanos, other.firstNanos),
           Math.max(lastNanos, other.lastNanos),
-          Math.max(between, Math.max(pauseNanos, other.pauseNanos)));
+          Math.max(between, Math.max(pauseNanos, other.pauseNanos)),
+ isKnown || other.isKnown);
     }
   }
 
@@ -82,14 +87,14 @@ final class Touches {
   private void addSlowArrivals() {
     for (Arrival arrival : List.copyOf(arrivals)) {
       if (System.nanoTime() - arrival.nanos > PAUSE.toNanos() && arrivals.remove(arrival)) {
-        arrival.ids.forEach(id -> add(id, arrival.nanos));
+        arrival.ids.forEach(id -> add(id, arrival.nanos, true));
       }
     }
   }
 
   /** The caller does the work itself if too much is waiting. */
-  void add(String id, long arrivedNanos) {
-    Use use = new Use(arrivedNanos, System.nanoTime(), 0);
+  void add(String id, long arrivedNanos, boolean isKnown) {
+    Use use = new Use(arrivedNanos, System.nanoTime(), 0, isKnown);
     if (waiting.size() < MOST_WAITING) {
       waiting.merge(id, use, Use::and);
     } else {
@@ -126,12 +131,15 @@ final class Touches {
     long first = clock.millisAt(use.firstNanos);
     boolean hasLapsed = Duration.ofNanos(use.pauseNanos).compareTo(session.timeout()) > 0;
     long last = hasLapsed ? first : clock.millisAt(use.lastNanos);
-    return !session.needsAccess(last)
+    return !(session.needsAccess(last) || (use.isKnown && LostLogins.isOrphan(session)))
         || locks.ifFree(
             session,
             () -> {
               if (!session.hasEnded() && first < session.deadlineMillis()) {
                 session.access(last);
+              }
+              if (use.isKnown && session.id().equals(id)) {
+                LostLogins.forgetIn(session);
               }
               return true;
             });

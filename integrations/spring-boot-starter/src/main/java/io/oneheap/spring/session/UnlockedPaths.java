@@ -58,6 +58,7 @@ record UnlockedPaths(List<String> patterns) {
           }
           return outcomes.add(failureOf(exchange, rest));
         };
+    exchange.noteArrivalOfId();
     Heap.connect().snapshot(once);
     Exception failure = outcomes.get(0).orElse(null);
     if (failure instanceof IOException e) {

@@ -103,7 +103,8 @@ final class SocketOutlet {
   private boolean holdClose(@Nullable ByteBuffer payload) {
     ByteBuffer reason = copyOf(payload);
     ByteBuffer error = ByteBuffer.allocate(Short.BYTES).putShort((short) Wire.SERVER_ERROR).flip();
-    return takesClosing(() -> wire.send(CLOSE, hasFailed.get() ? error : reason, true));
+    return takesClosing(
+        () -> wire.send(CLOSE, hasFailed.get() ? error : reason, true), wire.mayDropClose(payload));
   }
 
   private static @Nullable ByteBuffer copyOf(@Nullable ByteBuffer payload) {
@@ -119,17 +120,17 @@ final class SocketOutlet {
   }
 
   boolean takesClose() {
-    return !equals(SENDING.get()) && takesClosing(wire::disconnect);
+    return !equals(SENDING.get()) && takesClosing(wire::disconnect, false);
   }
 
   private synchronized boolean isClosing() {
     return closing != null;
   }
 
-  private synchronized boolean takesClosing(Step step) {
+  private synchronized boolean takesClosing(Step step, boolean inAnyCase) {
     CompletableFuture<?> earlier = closing;
     if (earlier == null) {
-      if (!relay.isHoldingBack() && !hasFailed.get()) {
+      if (!inAnyCase && !relay.isHoldingBack() && !hasFailed.get()) {
         return false;
       }
       CompletableFuture<Boolean> turn = new CompletableFuture<>();

@@ -49,6 +49,14 @@ final class TomcatWire extends Wire {
     payload.clear();
   }
 
+  /** Tomcat allows the close at a session's end only 50 ms, which a pause of the JVM uses up. */
+  @Override
+  boolean mayDropClose(@Nullable ByteBuffer payload) {
+    return payload != null
+        && payload.remaining() >= Short.BYTES
+        && payload.getShort(payload.position()) == CloseCodes.VIOLATED_POLICY.getCode();
+  }
+
   @Override
   void disconnect() throws IOException {
     call(endpoint(), "close", new Class<?>[0]);

@@ -29,6 +29,11 @@ abstract class Wire {
   /** Leaves a frame's buffer as the container does once that is sent. */
   void release(ByteBuffer payload) {}
 
+  /** Returns whether the container might not send this close, which the client must get. */
+  boolean mayDropClose(@Nullable ByteBuffer payload) {
+    return false;
+  }
+
   /** Ends the connection, if the container has been kept from that. */
   void disconnect() throws IOException {}
 

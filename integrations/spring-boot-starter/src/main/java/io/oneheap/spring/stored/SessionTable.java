@@ -56,8 +56,11 @@ public final class SessionTable {
     return timetable;
   }
 
-  /** Returns the ids that have come from another store, also those that no session has now. */
-  public Map<String, Boolean> imported() {
+  /**
+   * Returns the ids that have come from another store, also those that no session has now. Each has
+   * the wall time of its last access there, or {@code true} from a release before 0.3.1.
+   */
+  public Map<String, Object> imported() {
     return heap.root(importedRoot, ConcurrentHashMap::new);
   }
 

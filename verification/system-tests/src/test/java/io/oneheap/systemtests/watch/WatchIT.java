@@ -1,5 +1,6 @@
 package io.oneheap.systemtests.watch;
 
+import java.util.concurrent.CountDownLatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNullPointerException;
@@ -190,8 +191,36 @@ class WatchIT {
     }
   }
 
+  private static void sellAfter(CountDownLatch go, Train train) {
+    until(() -> go.getCount() == 0);
+    train.sell();
+  }
+
   private static void until(BooleanSupplier condition) {
     assertThat(Await.within(Duration.ofSeconds(60), condition)).isTrue();
+  }
+
+  @Test
+  void aWatchThatBeginsInASnapshotIsCalledOnceThatHasEnded() {
+    writer.run(heap -> train(heap, "older"));
+    watcher.run(
+        heap -> {
+          Train train = train(heap, "older");
+          CountDownLatch hasRead = new CountDownLatch(1);
+          Thread seller = new Thread(() -> sellAfter(hasRead, train));
+          seller.start();
+          heap.snapshot(
+              () -> {
+                String shown = text(train);
+                hasRead.countDown();
+                until(() -> !seller.isAlive());
+                Screen screen = new Screen(heap, train);
+                screen.text = shown;
+                return SCREENS.put("older", screen);
+              });
+        });
+
+    awaitShown("older");
   }
 
   @Test

@@ -97,6 +97,26 @@ public final class BucketTable {
         });
   }
 
+  /** Returns the names of all the entries. */
+  public List<String> names(Strand strand) {
+    List<String> names = new ArrayList<>();
+    long after = 0;
+    for (boolean more = true; more; ) {
+      Page page = scan(strand, after, ReadAhead.maxWindow(node));
+      for (Handle bucket : page.buckets()) {
+        Slots version = node.read(strand, bucket);
+        for (int entry : entries(version)) {
+          if (version.get(entry + KEY) instanceof String name) {
+            names.add(name);
+          }
+        }
+        after = bucket.id();
+      }
+      more = page.more();
+    }
+    return names;
+  }
+
   private @Nullable Object valueOf(Slots version, String name) {
     int entry = find(version, at -> name.equals(version.get(at + KEY)));
     if (entry == ABSENT) {
