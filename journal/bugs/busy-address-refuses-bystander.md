@@ -6,6 +6,10 @@
 
 **The cause.** [`WaitingRoom`](../decisions/when-to-say-try-again.md) keeps out arrivals by their address, since their lock is not yet known.
 
-**Not fixed.** Without that guess such requests take every thread, which stops all pages.
+**The fix, for most of it.** A request that waits beyond the bound no longer costs the site a thread: the container's pool [grows by one](../decisions/when-to-say-try-again.md#spare-threads) until that request ends. That also mends such requests with paths that all differ.
 
-**The test.** `BusyLocksIT.aRequestForAnotherTrainIsServedAtTheSameAddress` is expected to fail.
+**What is left.** The pool grows by eight times the bound at most, which is 800 threads by default. Beyond that the address decides as before, and requests whose paths all differ take every thread. So it is in a container other than Tomcat or Jetty.
+
+**The cost.** Up to that many threads. Those requests wait their turn, where they got a 503 as they arrived.
+
+**The tests.** `BusyLocksIT.aRequestForAnotherTrainIsServedAtTheSameAddress` and `requestsThatHavePaidAtDifferentPathsLeaveThreadsForOthers`. `soItIsOnceTheSpareThreadsAreUsedUp` is expected to fail.

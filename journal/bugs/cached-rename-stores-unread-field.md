@@ -6,7 +6,7 @@
 
 **The cause.** Since 1d0ce7598 a cached result lists the new field in a slot of its own. Only reads of older objects were then refused.
 
-**The fix.** While the doubt stands, an object of that class is shared only as a part of a cached result. A result that the program then keeps elsewhere [is still open](kept-result-loses-renamed-field.md).
+**The fix.** While the doubt stands, an object of that class is shared only as a part of a cached result. A result that the program then keeps elsewhere [is another bug](kept-result-loses-renamed-field.md).
 
 **The cost.** A weak entry for each such object that the node has cached.
 

@@ -6,6 +6,9 @@
 
 **The cause.** [The walk](../decisions/cached-result-shapes.md#the-bound) opens only a few shared objects of each class, and no shared concurrent map. That also holds for a result's parts that were shared by other means than a cache.
 
-**Not fixed.** A walk with no bound can fetch the whole heap. Taking each long entry with no shape for a miss would also drop what a program has put in the cache's own map. Neither was built.
+**The fix.** An entry with no shape is walked whole, once on each node, concurrent maps included. One with over 32,768 parts is a miss, whose successor has a shape. What the walk finds also counts for the results that come to include this one.
+A part that the program has shared by other means is a stored object, which the method would return again. The rules for added fields apply to that.
 
-**The test.** `DeployIT.soIsALongResultOfAnEarlierAgent` is expected to fail.
+**The cost.** The first hit on such an entry fetches all of it. One that leads to a large live graph is a miss once.
+
+**The test.** `DeployIT.soIsALongResultOfAnEarlierAgent`.

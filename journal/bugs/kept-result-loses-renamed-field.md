@@ -6,6 +6,10 @@
 
 **The cause.** [A cached result needs no line](cached-rename-stores-unread-field.md), and once it is shared any object may link to it.
 
-**Not fixed.** Nothing looks at the class of a shared object when a link to it is stored. Refusing to cache the result would fail a right program, as it did before 1d0ce7598.
+**The fix.** While a node has such a doubt, it looks at each link that it stores outside a cache's entry. One to an object of that class, or to a whole result that leads to one, throws and names the line to add.
 
-**The test.** `DeployIT.aCachedResultThatIsAlsoStoredKeepsARenamedField` is expected to fail.
+**The cost.** Such a node stores its links by the slower way, until a release has the line. Other nodes read one flag.
+
+**What is left.** A link to a part in between, such as one offer that has a quote, is not refused. To see that, each link would need a walk.
+
+**The tests.** `DeployIT.aCachedResultThatIsAlsoStoredKeepsARenamedField`. `soDoesAPartOfOne` is expected to fail.

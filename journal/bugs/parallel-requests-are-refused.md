@@ -6,6 +6,8 @@
 
 **The cause.** Since fae07ecfc the wait for a session counts towards the bound, which mends [second clicks](second-clicks-take-every-thread.md). With no room, a request waits only 250 ms for its turn.
 
-**Not fixed.** A node cannot tell whether the session's holder is working or waits for a busy lock, since it may be on another node. To refuse only while this node has a waiter for another lock would let second clicks take a second node's threads. That was reasoned, and not built.
+**The fix.** A request with no room goes on waiting for its session, and is refused only once the holder has waited for a lock for half a second. For a holder on another node, a note in the heap says whether any request of the site has. [The decision](../decisions/when-to-say-try-again.md#whose-holder-is-held-up) has the options.
 
-**The test.** The case `slow/parallel-requests-are-refused` is expected to fail.
+**The cost.** A wait with no room asks again every 250 ms, and so loses its place. A node with a held-up request saves one field about once a second. During such a rush, a full node still refuses a request whose session is at work on another node.
+
+**The test.** `BusyLocksIT.parallelRequestsThatOnlyWaitForTheirTurnAreNotRefused`. The case passed, and was deleted.

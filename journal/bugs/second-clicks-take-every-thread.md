@@ -8,6 +8,6 @@
 
 **The fix.** The wait for a session counts towards the same bound, with all sessions as one lock. With no room, a request still takes a session that is free within 250 ms. [The decision](../decisions/when-to-say-try-again.md) has the options.
 
-**The cost.** Each request with a session enters and leaves the node's count, under a monitor. While the room is full, a request behind a slow one of its own session gets a 503, where it waited for up to 30 s.
+**The cost.** Each request with a session enters and leaves the node's count, under a monitor. While the room was full, a request behind a slow one of its own session got a 503, which was [a bug of its own](parallel-requests-are-refused.md).
 
 **The test.** `BusyLocksIT.requestsThatWaitForTheirSessionsCountTowardsTheBound`.

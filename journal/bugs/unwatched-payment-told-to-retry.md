@@ -6,6 +6,11 @@
 
 **The cause.** [The rule](../decisions/when-to-say-try-again.md) sees only the refusal's stack behind the starter's filter, and the callbacks that Spring MVC lists. By the same code, validators, listeners and the parts of a login are unseen too.
 
-**Not fixed.** Nothing records which of those have run. To count them all would leave nearly every site with no bound, and a first filter has run even before a refusal at arrival. No fix was built.
+**The fix.** The agent has Spring and its validator report each converter, validator, listener and part of a login that they call. One outside the agent's packages counts as an effect, for that request alone.
+A listener to the container starts the watch before the first filter. A first filter outside those packages shows on the stack, and such a request is not refused as it arrives either.
 
-**The test.** `BusyLocksIT.norIsOneThatHasPaidInAnUnwatchedConverter` is expected to fail.
+**The cost.** One look at a thread's flag for each such call. A site with an unwatched first filter has no 503s at all, and rests on [the spare threads](../decisions/when-to-say-try-again.md#spare-threads).
+
+**What is left.** The callbacks are known by their interfaces' names. Code that another library calls is unseen, such as a JSON deserializer or a setter that Spring binds by reflection.
+
+**The tests.** `BusyLocksIT.norIsOneThatHasPaidInACallbackOrAFirstFilter`. `norIsOneThatHasPaidInAnUnwatchedSetter` is expected to fail.

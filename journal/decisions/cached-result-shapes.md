@@ -23,4 +23,4 @@ Older agents ignore the new field, and so need no level.
 
 The walk looks into every unshared object, as the store then does. An object that is shared already may come from another cache, so it counts too. But it may also lead to the whole heap.
 So the walk opens eight of each class, and 64 slots of a collection. Alone, that [missed a class in a nested result](../bugs/nested-cached-result-lacks-field.md). So a walk that stops short adds all that this node's other shapes have had beside the classes which it found.
-That can only add misses, and only between releases. A larger bound would have each store fetch thousands of live objects. The rest [is open](../bugs/cached-result-hides-old-part.md).
+That can only add misses, and only between releases. A larger bound would have each store fetch thousands of live objects. An entry with no shape [is walked whole](../bugs/cached-result-hides-old-part.md), once.

@@ -50,7 +50,30 @@ These are single runs on four cores of a busy machine. Before, the bystander got
 
 The wrong guess was that an address stops at half the bound. In the first second nobody is refused, so it can pass three quarters, which closed the path.
 
+## Whose holder is held up
+
+That rule [refused a page's slow parallel requests](../bugs/parallel-requests-are-refused.md) with no busy lock. These were reasoned, and only the last was built:
+
+| Option | Why not |
+|---|---|
+| Wait longer than 250 ms | Any such time refuses some slower page |
+| Refuse only while this node has a waiter for another lock | Second clicks would take a second node's threads |
+| Note each held-up session in the heap | A write a second for each waiter, in the midst of a rush |
+| **Ask after the holder's own thread. For a holder elsewhere, one note says whether the site has any held-up request** | |
+
+## Spare threads
+
+No rule at arrival can tell a bystander from the crowd at the same address. So the waits must stop costing the threads that bystanders need.
+
+| Option | Why not |
+|---|---|
+| Let one in at a time, as a probe | Nearly every probe is one of the crowd |
+| Read the headers and the body too | No two visitors' are alike |
+| **Grow the container's pool by one for each, up to eight times the bound** | |
+
+The address decides only beyond that. The figures above are from before this change.
+
 ## What is left
 
-- Requests that cannot be repeated, and whose paths all differ, still take every thread. They need a time limit.
-- An unwatched converter, validator, listener or part of a login is taken to have no effect once it has returned. So is a filter that comes before the starter's.
+- Beyond the spare threads, requests that cannot be repeated and whose paths all differ take every thread. They need a time limit.
+- Unwatched code that a library [other than Spring](../bugs/unwatched-payment-told-to-retry.md) calls is taken to have no effect once it has returned.

@@ -181,9 +181,3 @@ started() { local name; for name; do await "$name" 'Started Site' 90; done; }
 get() { curl -s --noproxy '*' -m 40 -b "$tmp/$1.jar" -c "$tmp/$1.jar" -w ' [%{http_code}]\n' "http://127.0.0.1:$((port + $2))$3"; }
 # answers PATTERN USER PORT_OFFSET PATH: shows the answer, and matches it.
 answers() { local got; got=$(get "${@:2}" | tr -d '\n'); echo "  $4: ${got:0:200}"; [[ $got =~ $1 ]]; }
-# listen USER PORT_OFFSET: logs in, and opens a socket to check.Sockets.
-listen() {
-  get "$1" "$2" /login >/dev/null
-  "${bin}java" "$fixtures/Listener.java" $((port + $2)) "$(awk '/SESSION/ {print $6 "=" $7}' "$tmp/$1.jar")" >"$tmp/$1.log" 2>&1 &
-  within 30 says "$1" '^(CONNECTED|closed|Exception)' && says "$1" ^CONNECTED
-}

@@ -58,8 +58,11 @@ public interface RequestHooks {
   /** Returns true, and counts a refusal, if there has been no room to wait for a while. */
   boolean refuseIfFull();
 
-  /** Returns whether the agent sees the calls that the class of this name makes. */
+  /** Returns whether the agent sees this class's calls, or it is a framework's own. */
   boolean isWatched(String className);
+
+  /** Returns whether this class is a framework's own, whose work a repeat may do again. */
+  boolean isFrameworks(String className);
 
   /** Counts the requests that are waiting for locks now. */
   int waitingRequests();

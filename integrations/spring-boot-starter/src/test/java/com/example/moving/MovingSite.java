@@ -1,18 +1,18 @@
 package com.example.moving;
 
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.Semaphore;
-import java.util.List;
 import com.example.moving.Visitor.Basket;
 import io.oneheap.spring.session.ImportResult;
 import io.oneheap.spring.session.OneHeapSessionRepository;
 import jakarta.servlet.http.HttpServletRequest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.Vector;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.springframework.boot.SpringApplication;
@@ -74,7 +74,9 @@ public class MovingSite {
       case "garbled" -> throw new IllegalStateException("Cannot deserialize");
       default -> {}
     }
-    return id.startsWith("missing") || loggedOut.contains(id) ? null : SerializationUtils.clone(session);
+    return id.startsWith("missing") || loggedOut.contains(id)
+        ? null
+        : SerializationUtils.clone(session);
   }
 
   @GetMapping("/import")
@@ -100,7 +102,11 @@ public class MovingSite {
 
   @GetMapping("/hasAllKinds")
   boolean hasAllKinds(HttpServletRequest request) {
-    return request.getSession().getAttribute("kinds").toString().equals(Visitor.allKinds().toString());
+    return request
+        .getSession()
+        .getAttribute("kinds")
+        .toString()
+        .equals(Visitor.allKinds().toString());
   }
 
   @GetMapping("/forget")

@@ -1,13 +1,12 @@
 package com.example.sale;
 
-import io.oneheap.spring.output.ContainerPool;
-import org.apache.tomcat.util.threads.ThreadPoolExecutor;
 import com.example.unwatched.Payments;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.oneheap.Heap;
 import io.oneheap.LockBusyException;
+import io.oneheap.spring.output.ContainerPool;
 import jakarta.servlet.Filter;
 import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletRequest;
@@ -23,13 +22,17 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import org.apache.tomcat.util.threads.ThreadPoolExecutor;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
+import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
+import org.springframework.core.Ordered;
 import org.springframework.http.ResponseEntity;
 import org.springframework.security.config.annotation.web.builders.HttpSecurity;
 import org.springframework.security.web.SecurityFilterChain;
+import org.springframework.validation.annotation.Validated;
 import org.springframework.web.bind.annotation.ExceptionHandler;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RequestParam;
@@ -84,6 +87,20 @@ public class SaleSite {
       }
       chain.doFilter(request, response);
     };
+  }
+
+  @Bean
+  static FilterRegistrationBean<Filter> firstFilter() {
+    Filter paying =
+        (request, response, chain) -> {
+          if (request.getParameter("firstFilterPays") != null) {
+            Payments.charge();
+          }
+          chain.doFilter(request, response);
+        };
+    FilterRegistrationBean<Filter> first = new FilterRegistrationBean<>(paying);
+    first.setOrder(Ordered.HIGHEST_PRECEDENCE + 1);
+    return first;
   }
 
   /** As many applications do, it turns every failure into a page. */
@@ -149,7 +166,7 @@ public class SaleSite {
     return heap.atomically(List.of(chosen), Duration.ofMillis(50), () -> ++chosen.sold);
   }
 
-  @GetMapping("/bookAsGuest")
+  @GetMapping({"/bookAsGuest", "/unwatchedFirst/book"})
   public int bookAsGuest(String train) {
     Train chosen = trains.get(train);
     return heap.atomically(List.of(chosen), () -> ++chosen.sold);
@@ -202,6 +219,18 @@ public class SaleSite {
   @GetMapping("/bookWithReceipt")
   int bookWithReceipt(@RequestParam("card") Payments.Receipt receipt, String train) {
     return bookAsGuest(train);
+  }
+
+  @GetMapping("/bookWithForm")
+  int bookWithForm(Payments.Form form, String train) {
+    return bookAsGuest(train);
+  }
+
+  record Order(String train) {}
+
+  @GetMapping("/bookChecked")
+  int bookChecked(@Validated Order order) {
+    return bookAsGuest(order.train);
   }
 
   @GetMapping("/saveFirst")

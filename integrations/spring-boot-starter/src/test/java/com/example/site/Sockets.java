@@ -1,28 +1,26 @@
 package com.example.site;
 
-import org.springframework.web.socket.adapter.standard.StandardWebSocketSession;
-import org.apache.tomcat.websocket.Constants;
 import java.io.IOException;
+import org.apache.tomcat.websocket.Constants;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.context.annotation.Configuration;
-import org.springframework.session.Session;
-import org.springframework.session.web.socket.config.annotation.AbstractSessionWebSocketMessageBrokerConfigurer;
 import org.springframework.web.socket.TextMessage;
 import org.springframework.web.socket.WebSocketSession;
+import org.springframework.web.socket.adapter.standard.StandardWebSocketSession;
 import org.springframework.web.socket.config.annotation.EnableWebSocket;
 import org.springframework.web.socket.config.annotation.EnableWebSocketMessageBroker;
 import org.springframework.web.socket.config.annotation.StompEndpointRegistry;
 import org.springframework.web.socket.config.annotation.WebSocketConfigurer;
 import org.springframework.web.socket.config.annotation.WebSocketHandlerRegistry;
+import org.springframework.web.socket.config.annotation.WebSocketMessageBrokerConfigurer;
 import org.springframework.web.socket.handler.TextWebSocketHandler;
 
-/** A socket that only Tomcat tracks, and one over SockJS that only Spring Session does. */
+/** A socket that Tomcat tracks, and one over SockJS that no container does. */
 @Configuration
 @EnableWebSocket
 @EnableWebSocketMessageBroker
 @ConditionalOnBooleanProperty(name = "oneheap.enabled", matchIfMissing = true)
-class Sockets extends AbstractSessionWebSocketMessageBrokerConfigurer<Session>
-    implements WebSocketConfigurer {
+class Sockets implements WebSocketConfigurer, WebSocketMessageBrokerConfigurer {
   @Override
   public void registerWebSocketHandlers(WebSocketHandlerRegistry registry) {
     registry.addHandler(
@@ -46,7 +44,7 @@ class Sockets extends AbstractSessionWebSocketMessageBrokerConfigurer<Session>
   }
 
   @Override
-  protected void configureStompEndpoints(StompEndpointRegistry registry) {
+  public void registerStompEndpoints(StompEndpointRegistry registry) {
     registry.addEndpoint("/stomp").withSockJS();
   }
 }

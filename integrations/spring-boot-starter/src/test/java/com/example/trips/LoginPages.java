@@ -1,11 +1,9 @@
 package com.example.trips;
 
-import io.oneheap.spring.session.OneHeapSession;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import static com.example.trips.TripSite.note;
 import static com.example.trips.TripSite.pause;
 
+import io.oneheap.spring.session.OneHeapSession;
 import io.oneheap.spring.session.OneHeapSessionRepository;
 import jakarta.annotation.PreDestroy;
 import jakarta.servlet.http.HttpServletRequest;
@@ -15,7 +13,9 @@ import java.security.Principal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.event.EventListener;
@@ -276,6 +276,10 @@ class LoginPages {
       case "markInCopy" -> Trip.of(request.getSession()).seats.append("verified");
       case "markInMap" -> marks(request.getSession()).put("verified", true);
       case "replace" -> request.getSession().setAttribute("marks", new ArrayList<>(List.of(true)));
+      case "markInTask" -> {
+        Map<String, Boolean> marks = marks(request.getSession());
+        CompletableFuture.runAsync(() -> marks.put("verified", true)).join();
+      }
       case "block" -> takeSeat(request.getSession());
       case "list" -> note(name + " has " + sessionsOf(name));
       case "fail" -> Trip.of(request.getSession()).extra = Thread.currentThread();

@@ -1,11 +1,17 @@
 package com.example.unwatched;
 
 import com.example.sale.SaleSite;
+import jakarta.servlet.Filter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.springframework.boot.web.servlet.FilterRegistrationBean;
+import org.springframework.context.annotation.Bean;
+import org.springframework.core.Ordered;
 import org.springframework.core.env.Environment;
 import org.springframework.format.FormatterRegistry;
+import org.springframework.validation.Errors;
+import org.springframework.validation.Validator;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.servlet.HandlerInterceptor;
@@ -19,6 +25,13 @@ public class Payments implements WebMvcConfigurer, HandlerInterceptor {
 
   /** What a converter makes of a card. */
   public record Receipt(String card) {}
+
+  /** Spring fills it by reflection. */
+  public static final class Form {
+    public void setCard(String card) {
+      charge();
+    }
+  }
 
   private final SaleSite sale;
   private final boolean intercepts;
@@ -58,6 +71,34 @@ public class Payments implements WebMvcConfigurer, HandlerInterceptor {
           charge();
           return new Receipt(card);
         });
+  }
+
+  @Override
+  public Validator getValidator() {
+    return new Validator() {
+      @Override
+      public boolean supports(Class<?> type) {
+        return true;
+      }
+
+      @Override
+      public void validate(Object order, Errors errors) {
+        charge();
+      }
+    };
+  }
+
+  @Bean
+  static FilterRegistrationBean<Filter> unwatchedFirstFilter() {
+    Filter paying =
+        (request, response, chain) -> {
+          charge();
+          chain.doFilter(request, response);
+        };
+    FilterRegistrationBean<Filter> first = new FilterRegistrationBean<>(paying);
+    first.addUrlPatterns("/unwatchedFirst/*");
+    first.setOrder(Ordered.HIGHEST_PRECEDENCE + 1);
+    return first;
   }
 
   @Override

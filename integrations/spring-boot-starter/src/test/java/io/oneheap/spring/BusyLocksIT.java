@@ -1,6 +1,5 @@
 package io.oneheap.spring;
 
-import java.util.stream.IntStream;
 import static io.oneheap.spring.OnTripSite.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -167,17 +167,39 @@ class BusyLocksIT {
     assertWaitsInAFullRoom(page.formatted(hot));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/bookWithReceipt%s&card=1",
+        "/bookAsGuest%s&firstFilterPays",
+        "/bookChecked%s",
+        "/unwatchedFirst/book%s"
+      })
+  void norIsOneThatHasPaidInACallbackOrAFirstFilter(String page) {
+    assertWaitsInAFullRoom(page.formatted(hot));
+  }
+
   @Test
   @ExpectedToFail(value = "unwatched-payment-told-to-retry", withExceptions = AssertionError.class)
-  void norIsOneThatHasPaidInAnUnwatchedConverter() {
-    assertWaitsInAFullRoom("/bookWithReceipt" + hot + "&card=1");
+  void norIsOneThatHasPaidInAnUnwatchedSetter() {
+    assertWaitsInAFullRoom("/bookWithForm" + hot + "&card=1");
   }
 
   @Test
   void aRequestForAnotherTrainIsServedAtTheSameAddress() {
+    assertAnotherTrainIsServedBeside(THREADS);
+  }
+
+  @Test
+  @ExpectedToFail(value = "busy-address-refuses-bystander", withExceptions = AssertionError.class)
+  void soItIsOnceTheSpareThreadsAreUsedUp() {
+    assertAnotherTrainIsServedBeside(SPARE_THREADS + BOUND / 2);
+  }
+
+  private void assertAnotherTrainIsServedBeside(int payers) {
     fillTheBound();
     assertAsksAgain(customer().visit(site, "/book" + hot));
-    for (int i = 1; i <= THREADS; i++) {
+    for (int i = 1; i <= payers; i++) {
       waiting.add(payFor(hot.substring(hot.indexOf('=') + 1)));
       awaitWaiting(BOUND + i);
     }

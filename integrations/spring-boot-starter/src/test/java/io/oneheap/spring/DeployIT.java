@@ -187,7 +187,6 @@ class DeployIT {
   }
 
   @Test
-  @ExpectedToFail(value = "cached-result-hides-old-part", withExceptions = AssertionError.class)
   void soIsALongResultOfAnEarlierAgent(@TempDir Path directory) throws IOException {
     String before = QUOTES.formatted("int fare", "40", "Stop", "GOLD");
     String after = QUOTES.formatted("int fare, int fee", "40, 5", "Stop", "GOLD");
@@ -201,17 +200,28 @@ class DeployIT {
   }
 
   @Test
-  @ExpectedToFail(value = "kept-result-loses-renamed-field", withExceptions = AssertionError.class)
   void aCachedResultThatIsAlsoStoredKeepsARenamedField(@TempDir Path directory) throws IOException {
+    assertKeepsRenamedField(directory, "result", "quote", "quotes", "offers");
+  }
+
+  @Test
+  @ExpectedToFail(value = "kept-result-loses-renamed-field", withExceptions = AssertionError.class)
+  void soDoesAPartOfOne(@TempDir Path directory) throws IOException {
+    assertKeepsRenamedField(directory, "((List<?>) result).get(100)", "offers");
+  }
+
+  private static void assertKeepsRenamedField(Path directory, String part, String... results)
+      throws IOException {
     String kept =
         """
         @GetMapping("/kept")
-        String kept() {
-          return "" + io.oneheap.Heap.connect().root("kept", () ->
-              caches.getCache("quotes").get("k", () -> load("quote")));
+        String kept(String what) {
+          Object result = caches.getCache("quotes").get(what, () -> load(what));
+          return "" + io.oneheap.Heap.connect().root("kept" + what, () -> PART);
         }
         @GetMapping("/quoteLoads")
-        """;
+        """
+            .replace("PART", part);
     String code = QUOTES.replace("@GetMapping(\"/quoteLoads\")", kept);
     String before = code.formatted("int fare", "40", "Stop", "GOLD");
     String after = code.formatted("int price", "40", "Stop", "GOLD");
@@ -220,8 +230,13 @@ class DeployIT {
         SiteNode old = launch(servers, directory.resolve("old"), before);
         SiteNode next = launch(servers, directory.resolve("next"), after)) {
       old.awaitServing().get("/cached?key=k&what=quote");
-      new Client().visit(next.awaitServing(), "/kept");
-      assertThat(new Client().visit(old, "/kept").body()).doesNotContain("fare=0");
+      for (String what : results) {
+        String page = "/kept?what=" + what;
+        assertThat(new Client().visit(next.awaitServing(), page).statusCode()).isEqualTo(500);
+        assertThat(old.get(page)).contains("fare=40");
+        assertThat(next.get("/cached?how=nested&key=n&what=" + what)).contains("price=40");
+      }
+      assertThat(next.process().log()).content().contains("Quote#price = fare");
     }
   }
 

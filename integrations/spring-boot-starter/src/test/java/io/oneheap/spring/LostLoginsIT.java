@@ -1,6 +1,5 @@
 package io.oneheap.spring;
 
-import java.util.Locale;
 import static io.oneheap.spring.Client.location;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,7 +21,11 @@ import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 class LostLoginsIT extends OnTripSite {
   @Override
   String[] settings() {
-    return new String[] {"--oneheap.session.copied-attributes=trip", "--server.shutdown=immediate", "--oneheap.session.unlocked-paths=/unlocked/**"};
+    return new String[] {
+      "--oneheap.session.copied-attributes=trip",
+      "--server.shutdown=immediate",
+      "--oneheap.session.unlocked-paths=/unlocked/**"
+    };
   }
 
   @ParameterizedTest
@@ -218,7 +222,13 @@ class LostLoginsIT extends OnTripSite {
   @CartesianTest
   void norOneThatItHasMarkedInAnOlderAttribute(
       @Values(strings = {"/ousting", "/migrating"}) String area,
-      @Values(strings = {"markInBean:basket", "markInCopy:trip", "markInMap:marks", "replace:marks"})
+      @Values(
+              strings = {
+                "markInBean:basket",
+                "markInCopy:trip",
+                "markInMap:marks",
+                "replace:marks"
+              })
           String howAndWhere) {
     String[] mark = howAndWhere.split(":");
     user.get(a, "/basket?add=" + gate);
@@ -229,6 +239,12 @@ class LostLoginsIT extends OnTripSite {
     assertThat(user.get(a, "/names").toLowerCase(Locale.ROOT))
         .contains("train")
         .doesNotContain(mark[1]);
+  }
+
+  @Test
+  @ExpectedToFail(value = "second-factor-mark-moves", withExceptions = AssertionError.class)
+  void norOneThatATaskHasMarked() {
+    norOneThatItHasMarkedInAnOlderAttribute("/ousting", "markInTask:marks");
   }
 
   @ParameterizedTest

@@ -88,7 +88,7 @@ public final class SignalWeaver {
   }
 
   /** Passes one of a call's operands, of which the receiver is the first, to hooks around it. */
-  static void hookAround(
+  public static void hookAround(
       MethodNode method,
       MethodInsnNode call,
       int operand,

@@ -22,6 +22,11 @@ public final class StrandWork {
     return strand.admission.beginRequest(mostWaiting, mayRefuse);
   }
 
+  /** Notes that its web request, if it has one, cannot be repeated. */
+  public void noteEffectOfRequest() {
+    strand.admission.noteWorkSetOff();
+  }
+
   /** Counts something that is no write, but has the next release publish as one does. */
   public void countAsWrite() {
     strand.writes().add();

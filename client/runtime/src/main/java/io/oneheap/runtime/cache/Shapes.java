@@ -7,6 +7,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.fields.DroppedFields;
 import io.oneheap.runtime.fields.Layout;
+import io.oneheap.runtime.sharing.DoubtedResults;
 import io.oneheap.runtime.sharing.Reach;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Kind;
@@ -46,37 +47,61 @@ final class Shapes {
   private static final Set<Handle> WHOLE =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
+  /** Gathers the lines of a shape. */
+  private static class Listing implements Reach.Visitor {
+    private final Set<Kind> kinds = new HashSet<>();
+    final Set<String> parts = new TreeSet<>();
+    boolean hasSkipped;
+
+    @Override
+    public void skipped() {
+      hasSkipped = true;
+    }
+
+    @Override
+    public void object(Kind kind) {
+      if (kinds.add(kind) && isProgramsOwn(kind.name())) {
+        parts.add("o" + Kinds.typeOf(kind) + ":" + fieldsOf(kind));
+      }
+    }
+
+    @Override
+    public void value(ValueKind kind, Object value) {
+      if (isProgramsOwn(kind.name())) {
+        String constant =
+            kind instanceof EnumKind constants ? constants.heapNameOf((Enum<?>) value) : "";
+        parts.add("v" + Kinds.typeOf(kind.forInstance(value)) + ":" + constant);
+      }
+    }
+  }
+
+  /** Also looks for a part that lacks one of this node's fields, or that it cannot read. */
+  private static final class Inspection extends Listing {
+    boolean lacksAny;
+
+    @Override
+    public void opening(Kind kind, Handle shared) {
+      if (kind instanceof Layout layout && isProgramsOwn(kind.name())) {
+        Object instance = requireNonNull(Shared.load(shared));
+        lacksAny |=
+            IntStream.range(0, layout.fieldTypes().size())
+                .anyMatch(field -> layout.isOlderThanField(instance, field));
+      }
+    }
+
+    @Override
+    public void refused() {
+      lacksAny = true;
+    }
+  }
+
   private Shapes() {}
 
   static String of(Object result) {
-    Set<Kind> kinds = new HashSet<>();
-    Set<String> parts = new TreeSet<>();
-    boolean[] hasSkipped = {false};
-    Reach.Visitor listing =
-        new Reach.Visitor() {
-          @Override
-          public void skipped() {
-            hasSkipped[0] = true;
-          }
-
-          @Override
-          public void object(Kind kind) {
-            if (kinds.add(kind) && isProgramsOwn(kind.name())) {
-              parts.add("o" + Kinds.typeOf(kind) + ":" + fieldsOf(kind));
-            }
-          }
-
-          @Override
-          public void value(ValueKind kind, Object value) {
-            if (isProgramsOwn(kind.name())) {
-              String constant =
-                  kind instanceof EnumKind constants ? constants.heapNameOf((Enum<?>) value) : "";
-              parts.add("v" + Kinds.typeOf(kind.forInstance(value)) + ":" + constant);
-            }
-          }
-        };
+    Listing listing = new Listing();
     DroppedFields.forCachedResult(() -> Reach.walk(result, listing));
-    if (hasSkipped[0]) {
+    Set<String> parts = listing.parts;
+    if (listing.hasSkipped) {
       // What it has left out may be from another cached result, whose shape this node has seen.
       List.copyOf(parts).forEach(part -> parts.addAll(COMPANIONS.getOrDefault(part, Set.of())));
     }
@@ -84,7 +109,23 @@ final class Shapes {
     if (!OWN.contains(shape)) {
       noteOwn(shape);
     }
+    noteDoubts(result, shape);
     return shape;
+  }
+
+  /** This node must have all the shape's classes. */
+  private static void noteDoubts(Object result, String shape) {
+    if (DoubtedResults.mayExist()) {
+      for (String part : shape.lines().filter(line -> line.startsWith("o")).toList()) {
+        if (Kinds.kindOf(typeIn(part)) instanceof Layout layout) {
+          DoubtedResults.notePart(result, layout.javaClass());
+        }
+      }
+    }
+  }
+
+  private static int typeIn(String part) {
+    return Integer.parseInt(part.substring(1, part.indexOf(':')));
   }
 
   private static void noteOwn(String shape) {
@@ -114,19 +155,19 @@ final class Shapes {
     String shape = entry.shape();
     if (shape == null) {
       return lacksNothing(entry, result);
-    } else if (shape.isEmpty() || OWN.contains(shape)) {
-      return true;
-    } else if (!shape.lines().allMatch(Shapes::isOwn)) {
-      return false;
+    } else if (!shape.isEmpty() && !OWN.contains(shape)) {
+      if (!shape.lines().allMatch(Shapes::isOwn)) {
+        return false;
+      }
+      noteOwn(shape);
     }
-    noteOwn(shape);
+    noteDoubts(result, shape);
     return true;
   }
 
   private static boolean isOwn(String part) {
-    int colon = part.indexOf(':');
-    int type = Integer.parseInt(part.substring(1, colon));
-    String members = part.substring(colon + 1);
+    int type = typeIn(part);
+    String members = part.substring(part.indexOf(':') + 1);
     if (part.startsWith("o")) {
       return fieldsOf(Kinds.kindOf(type)).equals(members);
     }
@@ -140,28 +181,13 @@ final class Shapes {
     if (Shared.isSlotValue(result) || WHOLE.contains(handle)) {
       return true;
     }
-    boolean[] isWhole = {true};
-    Reach.walk(
-        result,
-        new Reach.Visitor() {
-          @Override
-          public void opening(Kind kind, Handle shared) {
-            if (kind instanceof Layout layout && isProgramsOwn(kind.name())) {
-              Object instance = requireNonNull(Shared.load(shared));
-              isWhole[0] &=
-                  IntStream.range(0, layout.fieldTypes().size())
-                      .noneMatch(field -> layout.isOlderThanField(instance, field));
-            }
-          }
-
-          @Override
-          public void refused() {
-            isWhole[0] = false;
-          }
-        });
-    if (isWhole[0]) {
-      WHOLE.add(handle);
+    Inspection inspection = new Inspection();
+    Reach.walkWhole(result, inspection);
+    if (inspection.lacksAny || inspection.hasSkipped) {
+      return false;
     }
-    return isWhole[0];
+    noteOwn(String.join("\n", inspection.parts)); // It may become a part of another result.
+    WHOLE.add(handle);
+    return true;
   }
 }

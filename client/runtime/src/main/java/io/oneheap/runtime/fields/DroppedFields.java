@@ -7,6 +7,7 @@ import io.oneheap.runtime.jvm.OtherVersion;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
+import io.oneheap.runtime.sharing.DoubtedResults;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.TypeTable;
 import java.lang.reflect.Modifier;
@@ -118,6 +119,7 @@ public final class DroppedFields {
           throw OtherVersion.refusal(question);
         } else {
           refusalToStore = question;
+          DoubtedResults.doubt(field.getDeclaringClass(), question);
           types.register(
               doubtsEntry, dropped.stream().map(it -> doubtOf(added, it.name())).toList());
         }

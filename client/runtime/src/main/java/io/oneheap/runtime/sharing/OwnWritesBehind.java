@@ -1,6 +1,5 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.runtime.spi.ValueKind;
 import static io.oneheap.protocol.BucketLayout.ENTRY_SLOTS;
 import static io.oneheap.protocol.BucketLayout.OWNER;
 
@@ -11,6 +10,7 @@ import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ref;
+import io.oneheap.runtime.spi.ValueKind;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -84,7 +84,8 @@ public final class OwnWritesBehind {
   /** A concurrent map does not refer to its entries, but they refer to it. */
   private boolean hasSeenChangedMap() {
     return node.lookUps.draftedBuckets(strand).stream()
-        .anyMatch(bucket -> hasSeenOwner(bucket.shape()) || hasSeenOwner(node.read(strand, bucket)));
+        .anyMatch(
+            bucket -> hasSeenOwner(bucket.shape()) || hasSeenOwner(node.read(strand, bucket)));
   }
 
   private boolean hasSeenOwner(@Nullable Slots bucket) {

@@ -14,6 +14,7 @@ import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.types.Kinds;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
@@ -24,11 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the classes that a value leads to. It looks into every unshared object. Shared ones may
- * lead to the whole heap, so it looks into only a few of each class.
+ * lead to the whole heap, so it looks into only a few of each class, or a fixed number in all.
  */
 public final class Reach {
   private static final int OBJECTS_OF_A_CLASS = 8;
   private static final int SLOTS_OF_A_COLLECTION = 64;
+  private static final int PARTS_OF_A_WHOLE = 1 << 15;
 
   /** Hears of what the walk meets. */
   public interface Visitor {
@@ -48,20 +50,30 @@ public final class Reach {
   }
 
   private final Visitor visitor;
+  private final boolean isWhole;
   private final Deque<Object> next = new ArrayDeque<>();
   private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Map<Integer, Integer> openedByType = new HashMap<>();
 
-  private Reach(Visitor visitor) {
+  private Reach(Visitor visitor, boolean isWhole) {
+    this.isWhole = isWhole;
     this.visitor = visitor;
   }
 
   /** None of the program's writes rests on the reads that this makes. */
   public static void walk(Object value, Visitor visitor) {
-    Reach reach = new Reach(visitor);
-    reach.add(value);
-    if (!reach.next.isEmpty()) {
-      Places.unnoted(reach::visitAll);
+    new Reach(visitor, false).walkFrom(value);
+  }
+
+  /** The same, but it leaves out nothing unless the value has very many parts. */
+  public static void walkWhole(Object value, Visitor visitor) {
+    new Reach(visitor, true).walkFrom(value);
+  }
+
+  private void walkFrom(Object value) {
+    add(value);
+    if (!next.isEmpty()) {
+      Places.unnoted(this::visitAll);
     }
   }
 
@@ -78,6 +90,10 @@ public final class Reach {
 
   private boolean visitAll() {
     while (!next.isEmpty()) {
+      if (isWhole && seen.size() > PARTS_OF_A_WHOLE) {
+        visitor.skipped();
+        break;
+      }
       try {
         visit(next.remove());
       } catch (UnshareableException e) {
@@ -111,24 +127,46 @@ public final class Reach {
     if (kind != null) {
       visitor.object(kind);
     }
-    if (openedByType.merge(handle.type(), 1, Integer::sum) > OBJECTS_OF_A_CLASS) {
+    if (!isWhole && openedByType.merge(handle.type(), 1, Integer::sum) > OBJECTS_OF_A_CLASS) {
       visitor.skipped();
       return;
     } else if (kind != null) {
       visitor.opening(kind, handle);
     }
+    if (isWhole && kind != null && kind.hasPendingEntries()) {
+      addEntries(requireNonNull(Shared.load(handle)));
+      return;
+    }
     Slots version = Shared.read(handle);
     int slots =
-        kind instanceof KindWithFields
+        isWhole || kind instanceof KindWithFields
             ? version.length()
             : Math.min(version.length(), SLOTS_OF_A_COLLECTION);
     if (version.width() == Body.VALUES) {
       if (slots < version.length()) {
         visitor.skipped();
       }
-      Shared.prefetch(version, 0, slots);
+      Shared.prefetch(version, 0, Math.min(slots, PARTS_OF_A_WHOLE));
       for (int slot = 0; slot < slots; slot++) {
         add(version.get(slot));
+      }
+    }
+  }
+
+  /** A concurrent map or key set does not refer to its entries. */
+  private void addEntries(Object concurrent) {
+    Collection<?> entries =
+        concurrent instanceof Map<?, ?> map ? map.entrySet() : (Collection<?>) concurrent;
+    int count = 0;
+    for (Object each : entries) {
+      if (++count > PARTS_OF_A_WHOLE) {
+        visitor.skipped();
+        return;
+      } else if (concurrent instanceof Map && each instanceof Map.Entry<?, ?> entry) {
+        add(entry.getKey());
+        add(entry.getValue());
+      } else {
+        add(each);
       }
     }
   }

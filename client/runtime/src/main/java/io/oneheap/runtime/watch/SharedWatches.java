@@ -1,7 +1,5 @@
 package io.oneheap.runtime.watch;
 
-import java.util.stream.Stream;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.api.Node;
@@ -12,12 +10,14 @@ import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.shipping.Traps;
 import io.oneheap.runtime.watch.Turns.Job;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The objects that this node's program watches. Thread-safe. Not for programs. */
 public final class SharedWatches {

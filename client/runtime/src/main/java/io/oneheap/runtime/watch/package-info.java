@@ -9,6 +9,8 @@
  *       the last, are merged.
  *   <li>A call may find nothing new. The watch of a concurrent map gets such a call after each
  *       failover or lost connection.
+ *   <li>A watch that begins in a snapshot gets a call as that ends, since its caller has seen an
+ *       older state.
  *   <li>Calls run on the node's daemon threads, with the context class loader of the thread that
  *       began the watch. They may lock, write, wait and close watches. One that takes a lock
  *       competes with the writers, so read through an unsynchronized method, which sees one moment.

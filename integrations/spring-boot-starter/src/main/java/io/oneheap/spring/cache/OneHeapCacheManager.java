@@ -1,12 +1,12 @@
 package io.oneheap.spring.cache;
 
-import java.util.stream.Stream;
 import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
 

@@ -1,26 +1,25 @@
 package io.oneheap.spring.copy;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Map;
-import java.util.Collections;
-import java.util.AbstractMap;
-import io.oneheap.spring.stored.ImportedParts;
 import static io.oneheap.spring.copy.Shape.cast;
 import static java.util.Objects.requireNonNull;
 import static org.springframework.beans.BeanUtils.instantiateClass;
 
 import io.oneheap.FrameworkHooks.Classes;
+import io.oneheap.spring.stored.ImportedParts;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
+import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
@@ -28,6 +27,7 @@ import java.util.SortedSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ReflectionUtils;

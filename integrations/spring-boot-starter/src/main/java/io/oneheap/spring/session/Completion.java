@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What may have been unsaved as the program completed a future. It does not keep the completing
- * request alive, since a program may keep the future for long. Thread-safe.
+ * What may have been unsaved as the program completed a future, or put news in a queue. It does not
+ * keep that request alive, since a program may keep the future for long. Thread-safe.
  */
 final class Completion {
   private final long nanos = System.nanoTime();
@@ -43,6 +43,25 @@ final class Completion {
       save = visit.mayYetSave() ? save : null; // It may have missed the last one.
     }
     return save == null && blocks.isEmpty() ? null : new Completion(visit, save, blocks);
+  }
+
+  boolean isOf(Visit reader) {
+    Visit visit = request.get();
+    return visit != null && visit.isWithin(reader);
+  }
+
+  /** Returns whether all its saves have ended, well or not. */
+  boolean isOver() {
+    return Stream.concat(blocks.stream(), Stream.ofNullable(requestsSave))
+        .allMatch(CompletableFuture::isDone);
+  }
+
+  /** Returns whether whoever follows this follows an earlier one too. */
+  @SuppressWarnings({"UndefinedEquals", "CollectionUndefinedEquality"}) // They go by identity.
+  boolean covers(Completion earlier) {
+    return requestsSave != null
+        && requestsSave.equals(earlier.requestsSave)
+        && blocks.containsAll(earlier.blocks);
   }
 
   /** Returns whether that request's answer need not follow it, now or later. */

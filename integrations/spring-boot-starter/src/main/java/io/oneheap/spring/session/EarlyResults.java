@@ -22,6 +22,7 @@ import org.springframework.web.context.request.async.DeferredResult;
  */
 final class EarlyResults implements Results {
   private final Visits visits;
+  private final QueuedNews news;
 
   private final WeakIdentityMap<Owed> byResult = new WeakIdentityMap<>();
 
@@ -40,6 +41,7 @@ final class EarlyResults implements Results {
 
   EarlyResults(Visits visits) {
     this.visits = visits;
+    this.news = new QueuedNews(visits, Store.nodesHooks());
   }
 
   @Override
@@ -81,6 +83,21 @@ final class EarlyResults implements Results {
       read.add(completion);
       read.removeIf(each -> each.isSettledFor(errand.visit()));
     }
+  }
+
+  @Override
+  public void putting(Object queue, Object item) {
+    news.putting(queue, item);
+  }
+
+  @Override
+  public void polling(Object queue) {
+    news.polling(queue);
+  }
+
+  @Override
+  public void taken(Object queue, Object item) {
+    news.taken(queue, item);
   }
 
   @Override

@@ -60,7 +60,8 @@ final class HandshakeGuard implements BeanPostProcessor, HandshakeInterceptor {
     WebSocketHandler handler = endpoint.getWebSocketHandler();
     if (!(handler instanceof SavingSockets)) {
       new DirectFieldAccessor(endpoint)
-          .setPropertyValue("wsHandler", new SavingSockets(tied(handler), () -> store.get().outlets()));
+          .setPropertyValue(
+              "wsHandler", new SavingSockets(tied(handler), () -> store.get().outlets()));
     }
   }
 

@@ -255,7 +255,11 @@ final class LostLogins {
     OneHeapSession view = store.view(orphan.stored, null);
     Map<String, Object> from = orphan.stored.attributes();
     Map<String, Object> to = heir.stored().attributes();
-    if (view == null || from == null || to == null || !isStill(orphan) || !heir.index().hasSameUser(view)) {
+    if (view == null
+        || from == null
+        || to == null
+        || !isStill(orphan)
+        || !heir.index().hasSameUser(view)) {
       return false;
     }
     for (String name : List.copyOf(from.keySet())) {

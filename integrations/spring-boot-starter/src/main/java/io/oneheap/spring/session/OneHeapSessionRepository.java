@@ -106,9 +106,9 @@ public final class OneHeapSessionRepository
 
   /**
    * Takes over another store's sessions with their ids, times and logins, and returns once they are
-   * saved. Each id is imported only once, so a repeat neither replaces nor revives a session. But it ends one that
-   * the source has lost since, unless that has been in use here. See
-   * {@linkplain io.oneheap.spring.session the exact rules}.
+   * saved. Each id is imported only once, so a repeat neither replaces nor revives a session. But
+   * it ends one that the source has lost since, unless that has been in use here. See {@linkplain
+   * io.oneheap.spring.session the exact rules}.
    *
    * @param source reads the session of an id, or returns null. Several threads call it at once, and
    *     the heap keeps the objects that it returns
@@ -169,7 +169,7 @@ public final class OneHeapSessionRepository
       if (session == null) {
         throw new IllegalStateException("The session has ended, or has changed its id.");
       }
-      LostLogins.forgetIn(stored);
+      LostLogins.forgetIn(session.stored());
       return body.apply(session);
     } finally {
       visit.beginEnd();

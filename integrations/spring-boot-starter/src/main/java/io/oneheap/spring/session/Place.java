@@ -25,9 +25,10 @@ final class Place {
 
   void beginDispatch(WaitingRoom room, HttpServletRequest asked) {
     isEnding = false;
+    boolean hasHadEffect = FirstFilters.haveHadEffect(asked);
     Request work = room.enter(this::mayRefuse);
     latest = new Dispatch(Thread.currentThread(), room, asked, work);
-    if (asked.getDispatcherType() != DispatcherType.REQUEST) {
+    if (hasHadEffect || asked.getDispatcherType() != DispatcherType.REQUEST) {
       work.noteWorkSetOff(); // An earlier dispatch, or its task, may have done anything.
     }
   }

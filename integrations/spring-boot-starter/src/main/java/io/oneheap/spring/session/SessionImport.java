@@ -1,10 +1,10 @@
 package io.oneheap.spring.session;
 
-import io.oneheap.spring.stored.StoredSession;
 import io.oneheap.HeapException;
 import io.oneheap.spring.session.ImportBatch.Incoming;
 import io.oneheap.spring.session.ImportBatch.Times;
 import io.oneheap.spring.session.ImportResult.Refusal;
+import io.oneheap.spring.stored.StoredSession;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;

@@ -1,8 +1,8 @@
 package io.oneheap.spring.session;
 
-import java.util.List;
 import io.oneheap.spring.stored.StoredSession;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.commons.logging.LogFactory;
@@ -16,7 +16,9 @@ import org.springframework.web.socket.handler.WebSocketHandlerDecorator;
  * any container and over SockJS. Thread-safe.
  */
 final class TiedSockets extends WebSocketHandlerDecorator {
-  /** The socket's attribute that brings its session from the handshake. The handler never sees it. */
+  /**
+   * The socket's attribute that brings its session from the handshake. The handler never sees it.
+   */
   private static final String SESSION = TiedSockets.class.getName();
 
   private static final CloseStatus ENDED =

@@ -45,7 +45,7 @@ final class Touches {
           Math.min(firstNanos, other.firstNanos),
           Math.max(lastNanos, other.lastNanos),
           Math.max(between, Math.max(pauseNanos, other.pauseNanos)),
- isKnown || other.isKnown);
+          isKnown || other.isKnown);
     }
   }
 

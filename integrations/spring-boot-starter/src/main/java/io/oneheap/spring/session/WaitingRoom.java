@@ -1,6 +1,5 @@
 package io.oneheap.spring.session;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
 
 import io.oneheap.RequestHooks;
@@ -9,6 +8,7 @@ import jakarta.servlet.http.HttpServletRequest;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bound on the requests that wait for locks. The node refuses those that can be repeated. The
@@ -86,6 +86,8 @@ final class WaitingRoom {
     return !overflow.isEmpty()
         && (2L * overflow.getOrDefault(addressOf(request), 0) >= bound
             || 4L * overflow.getOrDefault(request.getRequestURI(), 0) >= 3L * bound)
+        && !FirstFilters.haveHadEffect(request)
+        && code.areFirstFiltersWatched(request)
         && hooks.refuseIfFull();
   }
 

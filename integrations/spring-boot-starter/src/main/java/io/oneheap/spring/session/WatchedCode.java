@@ -17,13 +17,8 @@ import org.springframework.util.ClassUtils;
  * the filters and the handler that are on the stack, and what may have returned. Thread-safe.
  */
 final class WatchedCode {
-  /** What passes a request on, or only logs and measures it. */
-  private static final Pattern FRAMEWORK =
-      Pattern.compile(
-          "(javax?|jdk|sun|jakarta|kotlinx?|brave|ch\\.qos\\.logback"
-              + "|io\\.(oneheap|undertow|micrometer|opentelemetry|sentry)"
-              + "|org\\.(springframework|aspectj|eclipse\\.jetty"
-              + "|apache\\.(catalina|coyote|tomcat|logging)))\\.");
+  /** The methods of filters. A container's own frames may be of any package. */
+  private static final Pattern FILTERING = Pattern.compile("doFilter|lambda\\$");
 
   private static final String FIRST_FILTER = OneHeapSessionFilter.class.getName();
 
@@ -44,8 +39,25 @@ final class WatchedCode {
         Causes.of(refusal).flatMap(WatchedCode::framesInRequest).toList();
     return !frames.isEmpty()
         && frames.stream().allMatch(frame -> isWatched(frame.getClassName()))
+        && areFirstFiltersWatched(request)
         && hasWatchedServlet(request)
         && (mvc == null || mvc.wereAllWatched(request, refusal));
+  }
+
+  /**
+   * Returns whether the agent has watched the filters that come before the starter's. They are on
+   * this thread's stack, and have not been watched at all if no {@link FirstFilters} has listened.
+   */
+  boolean areFirstFiltersWatched(HttpServletRequest request) {
+    List<StackTraceElement> all = List.of(new Throwable().getStackTrace());
+    int own = all.stream().map(StackTraceElement::getClassName).toList().lastIndexOf(FIRST_FILTER);
+    boolean wereWatched = FirstFilters.wereWatched(request);
+    return own < 0
+        || all.stream()
+            .skip(own + 1L)
+            .filter(frame -> FILTERING.matcher(frame.getMethodName()).lookingAt())
+            .map(StackTraceElement::getClassName)
+            .allMatch(name -> wereWatched ? isWatched(name) : hooks.isFrameworks(name));
   }
 
   /** Leaves out the container, and the filters that come before the starter's. */
@@ -72,6 +84,6 @@ final class WatchedCode {
   }
 
   private boolean isWatched(String className) {
-    return FRAMEWORK.matcher(className).lookingAt() || hooks.isWatched(className);
+    return hooks.isWatched(className);
   }
 }

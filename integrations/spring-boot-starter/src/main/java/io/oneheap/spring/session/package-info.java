@@ -38,13 +38,15 @@
  * synchronized}, {@code lock()}, {@code heap.atomically}, an atomic or a concurrent collection,
  * always before the block has run.
  *
- * <p>The wait for a session counts too, with all sessions as one lock. A request that finds no room
- * still gets a session that is free within 250 ms, so a page's parallel requests take their turns.
+ * <p>The wait for a session counts too, with all sessions as one lock. But a request that finds no
+ * room is refused only once its session's holder has waited for a lock for half a second, so a
+ * page's parallel requests take their turns. Of a holder on another node, it goes by whether any
+ * request of the site has waited so long.
  *
- * <p>A request that cannot be repeated waits beyond the bound, and so does any while a stripe does
- * not answer. While the room is full, a new request gets the 503 as it arrives if half the bound
- * are waiting beyond it with the same method, path and query, or three quarters with that path and
- * several queries.
+ * <p>While a stripe does not answer, every request waits beyond the bound. So does one that cannot
+ * be repeated, and Tomcat or Jetty gets a spare thread for it, up to eight times the bound. Beyond
+ * those, a new request gets the 503 as it arrives if half the bound are waiting with the same
+ * method, path and query, or three quarters with that path and several queries.
  *
  * <p>So where a request calls a library before it takes a popular lock, give that lock a time
  * limit, and catch the exception. The request then goes on. If it catches the exception of a wait
@@ -68,12 +70,14 @@
  *   <li>One that has run a servlet, a filter, a controller, an aspect or a template outside the
  *       agent's packages. If an interceptor, an argument resolver or a controller advice is outside
  *       them, that goes for every request once Spring MVC has chosen its handler.
+ *   <li>One for which Spring has called a converter, a validator, a listener or a part of a login
+ *       outside those packages.
+ *   <li>Without Spring Boot, one that has passed a filter of yours before the starter's.
  *   <li>An asynchronous request's later dispatches, and an error page.
  * </ul>
  *
  * <p>What Spring, the container and the common libraries for logs and traces do by themselves does
- * not count. Nor do filters that come before the starter's, or a converter, a validator, a listener
- * or a part of Spring Security's login that is outside the agent's packages.
+ * not count.
  *
  * <h2>Other threads</h2>
  *
@@ -114,6 +118,10 @@
  *         So call {@code response.flushBuffer()} before you wait for that client. A page that only
  *         joins the future does not wait, nor one that returns another request's
  *         {@code supplyAsync}
+ * <tr><td>Putting a value, a collection or one of your objects in an unshared queue
+ *     <td>The request's own thread saves first if another request has used that queue, except in a
+ *         block. Otherwise the output of a request that takes the item waits for the save, and
+ *         fails with it. Giving a pool's item back does neither
  * <tr><td>A message on a WebSocket that the node has accepted
  *     <td>The same, by any API on Tomcat and Jetty, and over SockJS. A message that is held back
  *         counts as sent. The socket closes with code 1011 if the save fails. On another container
@@ -206,21 +214,22 @@
  * another such login makes it. A node that is stopping answers the requests that have changed an
  * id, and refuses further changes, also with {@code server.shutdown=immediate}.
  *
- * <p>If the answer to a first login is lost, the old id has no session. But until a request uses
- * the session by its new id, the visitor gets the cart back by logging in under the same name:
+ * <p>If the answer to a first login is lost, the old id has no session. But the visitor gets the
+ * cart back by logging in again as the same user. That ends with the first request that has the new
+ * id, and with any {@code withLock} or change of an attribute by other code:
  *
  * <ul>
  *   <li>The old session's attributes move to the new one, and no listener hears of that. Spring
- *       Security's own stay behind. So do those that the lost login added, or gave another text,
- *       number or flag, since they may stand for a second factor. A change inside an older object
- *       does move, so mark a second factor by {@code setAttribute} if the first login checks it.
+ *       Security's own stay behind. So do those that the lost login added or replaced, or that lead
+ *       to an object which it changed, since they may stand for a second factor.
  *   <li>If both sessions have an attribute, the new one's stays, unless it is empty and the old
  *       one's is not. Empty means that it has no collection or map with entries, as itself or in a
  *       field.
  *   <li>The old session then ends with what is left, and {@code maximumSessions} does not count it.
- *   <li>A user is known by the login's {@code getName()}, or by Spring Session's attribute {@code
- *       PRINCIPAL_NAME_INDEX_NAME}. So two users must not have the same name. A session is lost
- *       with the answer to any other change of id.
+ *   <li>Both logins must have the same name, authorities and issuer, and the same classes of login
+ *       and principal. A principal with an {@code equals} of your own must be equal too. Without
+ *       Spring Security, a user is known by the attribute {@code PRINCIPAL_NAME_INDEX_NAME} alone.
+ *   <li>A session is lost with the answer to any other change of id.
  *   <li>This needs level 3.
  * </ul>
  *
@@ -229,8 +238,8 @@
  * within 2 s of that request's, on the node that removes expired sessions.
  *
  * <p>When a logged-in user's session ends, by logout or expiry, its WebSockets close on every node
- * with code 1008. Nodes look every 250 ms. This covers the sockets that Tomcat would close, and
- * those that Spring Session tracks, SockJS included.
+ * with code 1008. Nodes look every 250 ms. This covers the sockets of Spring's handlers, STOMP and
+ * SockJS included, and all that Tomcat would close.
  *
  * <p>Each request that has the cookie is an access, at its end too. One is recorded only if the
  * last record is older than a 32nd of the timeout, or a minute if that is less. A request that
@@ -320,8 +329,10 @@
  * <table>
  * <tr><th>If <th>Then
  * <tr><td>The id has been imported before, or a session here has it
- *     <td>Nothing changes, even if that session has ended or has another id now. So a later change
- *         or logout in the source never arrives. The heap remembers ids until {@code forgetImports}
+ *     <td>It is not imported again, even if that session has ended or has another id now. So a later
+ *         change in the source never arrives. The heap remembers ids until {@code forgetImports}
+ * <tr><td>The source gives null for such an id, before its time is up
+ *     <td>That is a logout, which ends the session here too, unless an access here is on record
  * <tr><td>The session has expired, or the source gives null
  *     <td>It counts as gone
  * <tr><td>The source throws, an attribute cannot be stored, or the session is too large
@@ -332,16 +343,15 @@
  * <tr><td>The active fails over
  *     <td>The import goes on
  * <tr><td>Its node dies, or the heap stays away
- *     <td>Each session is whole or absent. A repeat reads only those that are absent
+ *     <td>Each session is whole or absent. A repeat adds those that are absent
  * <tr><td>Several imports run at once, on any nodes
  *     <td>One of them imports each id. Give each node a share of the ids to be done sooner
  * </table>
  *
  * <p>Attributes follow the rules of {@code setAttribute}. But first the import replaces the JDK's
- * collections in your objects with ones that can be shared, since deserialization makes the other
- * kind. It does so in place, for each attribute by itself, and leaves transient fields and {@code
- * Collections.synchronizedList} and kin alone. The call saves on threads of its own, so make it
- * under no shared lock.
+ * collections and locks in your objects with ones that can be shared, since deserialization makes
+ * the other kind. It does so in place, for each attribute by itself, and leaves transient fields
+ * alone. The call saves on threads of its own, so make it under no shared lock.
  *
  * <h2>Speed</h2>
  *

@@ -29,7 +29,7 @@ public final class ImportedParts {
   /** Returns an empty one like a concurrent queue or key set, or null for anything else. */
   public static @Nullable Collection<?> emptyLike(Object original, Class<?> type) {
     if (original instanceof ConcurrentHashMap.KeySetView<?, ?> keys) {
-      return keys.getMappedValue() == null ? null : ConcurrentHashMap.newKeySet();
+      return keys.getMappedValue() == null ? null : newKeySet();
     } else if (type == ConcurrentLinkedQueue.class) {
       return new ConcurrentLinkedQueue<>();
     } else if (type == ConcurrentLinkedDeque.class) {
@@ -44,6 +44,11 @@ public final class ImportedParts {
     return type == PriorityBlockingQueue.class
         ? new PriorityBlockingQueue<>(1, ((PriorityBlockingQueue<?>) original).comparator())
         : null;
+  }
+
+  /** The agent leaves this call alone in a method that uses the view's own class. */
+  private static Set<?> newKeySet() {
+    return ConcurrentHashMap.newKeySet();
   }
 
   private static int capacityOf(Object original) {
