@@ -25,13 +25,13 @@ class Sockets implements WebSocketConfigurer, WebSocketMessageBrokerConfigurer {
   public void registerWebSocketHandlers(WebSocketHandlerRegistry registry) {
     registry.addHandler(
         new TextWebSocketHandler() {
-          /** As if the JVM paused for longer than Tomcat allows for sending a close. */
+          /** Leaves Tomcat as little time for sending a close as a pause of the JVM would. */
           @Override
           public void afterConnectionEstablished(WebSocketSession socket) {
             ((StandardWebSocketSession) socket)
                 .getNativeSession()
                 .getUserProperties()
-                .put(Constants.ABNORMAL_SESSION_CLOSE_SEND_TIMEOUT_PROPERTY, 0L);
+                .put(Constants.ABNORMAL_SESSION_CLOSE_SEND_TIMEOUT_PROPERTY, 1L);
           }
 
           @Override
