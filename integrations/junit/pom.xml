@@ -34,10 +34,23 @@
       <artifactId>junit-jupiter-api</artifactId>
       <scope>provided</scope>
     </dependency>
-    <!-- This jar holds the agent's, so that must be packaged first. -->
+    <!-- This jar holds the agent's and the server's, so those must be packaged first. -->
     <dependency>
       <groupId>io.oneheap</groupId>
       <artifactId>oneheap-agent</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.oneheap</groupId>
+      <artifactId>oneheap-cli</artifactId>
       <version>${project.version}</version>
       <type>pom</type>
       <scope>provided</scope>
@@ -68,6 +81,12 @@
                   <directory>../../client/agent/target</directory>
                   <includes>
                     <include>oneheap-agent.jar</include>
+                  </includes>
+                </resource>
+                <resource>
+                  <directory>../../tools/cli/target</directory>
+                  <includes>
+                    <include>oneheap-cli.jar</include>
                   </includes>
                 </resource>
               </resources>

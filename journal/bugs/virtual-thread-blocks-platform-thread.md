@@ -13,4 +13,4 @@ From JDK 24 on, one that finds it taken gives up its carrier. The likely rest, w
 
 **Cost.** Each sleep makes two small objects. That was not timed.
 
-**Test.** The case of this name. It rests on a race, and failed in four runs of six without the fix.
+**Test.** The slow case of this name, which CI does not run. It rests on a race, and failed in four runs of six without the fix.

@@ -21,6 +21,9 @@ public interface ResultCache {
   /** Returns a view for one call of a cached method. It links the miss to a put on any thread. */
   ResultCache forCall();
 
+  /** Returns whether an object can be part of a key's stored form. */
+  boolean takesInKey(Object part);
+
   @Nullable Object get(Key key);
 
   /** Of the threads that miss at once outside atomic bodies, one loads. */

@@ -107,7 +107,7 @@ public class HeapCluster
     if (owner != null) {
       return;
     }
-    BundledAgent.unpack();
+    BundledJars.unpack();
     Path parent = Files.createDirectories(Path.of("target", "clusters"));
     String name = context.getRequiredTestClass().getSimpleName() + method + "-";
     ClusterSpec spec = change.apply(ClusterSpec.defaults().withJvm(childJvm()));

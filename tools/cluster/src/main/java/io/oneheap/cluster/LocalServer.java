@@ -19,6 +19,9 @@ import java.util.stream.Stream;
 
 /** One server of a {@link LocalCluster}: its files, and its process if it has one. Thread-safe. */
 public final class LocalServer {
+  /** The system property that names the servers' jar. Without it, they get this class path. */
+  public static final String JAR_PROPERTY = "oneheap.server.jar";
+
   private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
   private static final Duration ANSWER_LIMIT = Duration.ofMinutes(2);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(15);
@@ -105,7 +108,7 @@ public final class LocalServer {
         spec.jvm()
             .withDefaults(
                 ServerJvm.options(advertised.count(), capacityBytes(), spec.jvm().options()))
-            .launcher(Jvm.ownClassPath(), main, arguments())
+            .launcher(System.getProperty(JAR_PROPERTY, Jvm.ownClassPath()), main, arguments())
             .redirectErrorStream(true)
             .redirectOutput(Processes.appendTo(log));
     // The user's variables may describe another cluster.

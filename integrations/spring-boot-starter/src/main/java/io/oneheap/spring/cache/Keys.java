@@ -39,20 +39,23 @@ final class Keys {
   /** The types of the primitive arrays, which the stored form lacks. */
   private final StringBuilder variant = new StringBuilder();
 
+  private final ResultCache results;
   private boolean isStorable = true;
 
-  private Keys() {}
+  private Keys(ResultCache results) {
+    this.results = results;
+  }
 
-  /** Returns null for a key whose equality no value can stand for. */
-  static ResultCache.@Nullable Key of(Object key) {
-    Keys parts = new Keys();
+  /** Returns null for a key whose equality no shared value can stand for. */
+  static ResultCache.@Nullable Key of(Object key, ResultCache results) {
+    Keys parts = new Keys(results);
     Object stored = parts.stored(key);
     return parts.isStorable ? new ResultCache.Key(stored, parts.variant.toString()) : null;
   }
 
   static String whyNotStored(Class<?> type) {
-    return ("OneHeap caches nothing under a key with a %s, since that does not compare by its elements"
-            + " alone. Give the annotation a key of strings, numbers, records or plain collections.")
+    return ("OneHeap caches nothing under a key with a %s, since other nodes could not find it"
+            + " again. Give the annotation a key of strings, numbers, records or plain collections.")
         .formatted(type.getName());
   }
 
@@ -77,6 +80,7 @@ final class Keys {
           .collect(
               toUnmodifiableMap(each -> stored(each.getKey()), each -> stored(each.getValue())));
     }
+    storableIf(results.takesInKey(key), key);
     return key;
   }
 
@@ -88,11 +92,15 @@ final class Keys {
     } catch (ClassCastException expectsItsOwnClass) {
       isPlain = false;
     }
-    if (!isPlain && WARNED.add(key.getClass().getName())) {
-      LOG.warn(whyNotStored(key.getClass()));
-    }
-    isStorable &= isPlain;
+    storableIf(isPlain, key);
     return isPlain;
+  }
+
+  private void storableIf(boolean isSo, Object part) {
+    if (!isSo && WARNED.add(part.getClass().getName())) {
+      LOG.warn(whyNotStored(part.getClass()));
+    }
+    isStorable &= isSo;
   }
 
   private List<Object> marked(CacheParts mark, Object[] parts) {

@@ -68,7 +68,7 @@ final class OneHeapCache extends AbstractValueAdaptingCache {
 
   @Override
   protected @Nullable Object lookup(Object key) {
-    ResultCache.Key stored = Keys.of(key);
+    ResultCache.Key stored = Keys.of(key, results);
     return stored == null ? null : results.get(stored);
   }
 
@@ -76,7 +76,7 @@ final class OneHeapCache extends AbstractValueAdaptingCache {
   @Override
   @SuppressWarnings("unchecked")
   public <T> @Nullable T get(Object key, Callable<T> loader) {
-    ResultCache.Key stored = Keys.of(key);
+    ResultCache.Key stored = Keys.of(key, results);
     return (T)
         fromStoreValue(
             stored == null ? load(key, loader) : results.get(stored, () -> load(key, loader)));
@@ -106,7 +106,7 @@ final class OneHeapCache extends AbstractValueAdaptingCache {
     if (found != null) {
       return CompletableFuture.completedFuture((T) found.get());
     }
-    ResultCache.Key stored = Keys.of(key);
+    ResultCache.Key stored = Keys.of(key, results);
     Consumer<Object> unlessEvicted = stored == null ? result -> {} : results.expect(stored);
     return requireNonNull(loader.get())
         .thenApply(
@@ -118,7 +118,7 @@ final class OneHeapCache extends AbstractValueAdaptingCache {
 
   @Override
   public void put(Object key, @Nullable Object result) {
-    ResultCache.Key stored = Keys.of(key);
+    ResultCache.Key stored = Keys.of(key, results);
     if (stored != null) {
       results.put(stored, toStoreValue(result));
     }
@@ -126,7 +126,7 @@ final class OneHeapCache extends AbstractValueAdaptingCache {
 
   @Override
   public @Nullable ValueWrapper putIfAbsent(Object key, @Nullable Object result) {
-    ResultCache.Key stored = Keys.of(key);
+    ResultCache.Key stored = Keys.of(key, results);
     if (stored == null) { // Its caller may take the answer for a lock.
       throw new UnshareableException(Keys.whyNotStored(key.getClass()));
     }
@@ -140,7 +140,7 @@ final class OneHeapCache extends AbstractValueAdaptingCache {
 
   @Override
   public boolean evictIfPresent(Object key) {
-    ResultCache.Key stored = Keys.of(key);
+    ResultCache.Key stored = Keys.of(key, results);
     return stored != null && results.evict(stored);
   }
 

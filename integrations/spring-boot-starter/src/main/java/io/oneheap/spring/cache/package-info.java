@@ -16,8 +16,8 @@
  *
  * <table>
  * <tr><th>Case <th>Behaviour
- * <tr><td>An argument is a collection that does not compare by its elements alone, such as an
- *         {@code IdentityHashMap} or a subclass with an {@code equals} of its own
+ * <tr><td>An argument cannot be a shared map's key, such as a {@code Pageable}. Or it is a collection
+ *         that does not compare by its elements alone, such as an {@code IdentityHashMap}
  *     <td>The method runs each time, and the node logs one warning. Give the annotation a
  *         {@code key}
  * <tr><td>A release changes a key's class
