@@ -22,6 +22,8 @@ A second, model-run reading agrees: another thread may have that permit before t
 As first committed, a permit that the body's worker had already released went back a second time. That freed another thread's, whose own `release` then threw.
 So the body gives back that many fewer as threads have meanwhile released without an acquire of their own. If those were other permits, one stays taken, as in one JVM.
 
+[A later rule](failed-body-swallows-later-release.md) replaces these guesses.
+
 **Cost.** One small object and three uses of a thread-local variable for each `atomically`.
 
 **Tests.** `PermitsIT.aBodyThatThrowsKeepsNoPermit`, and the three after it.

@@ -29,10 +29,7 @@ A wait for a lock ends only once the holder's node says that nobody has left the
 | `DraftWaits` for a read with no signal | 1 s | The saved value, which an unlocked read may give | Unchanged, or every page would stall behind a block that waits for a dead node |
 | `Probes`, for a timed try | 10 s | False, after the program's own limit | Unchanged |
 
-**Left.** Two timers can still change a rare outcome, and neither was tried.
-
-- A woken thread opens its moment after 1 s, and its call can then throw if the block was held up. Waiting on would stall a healthy stripe's calls through another's outage.
-- A try of a read-write lock goes without its turn after 3 s, and can then fail another try.
+Two more timers [came to this clock later](../bugs/two-timers-run-through-pause.md).
 
 **Cost.** A release tests whether one map is empty. While some thread reads the clock, a lock that has been awaited for 0.4 s costs a probe every 0.2 s.
 A real deadlock lasts until every stripe answers, and while any thread of the two nodes waits out a lease. A holder of 0.3.0 answers at once, so behind it the waiter's own 5 s decide.

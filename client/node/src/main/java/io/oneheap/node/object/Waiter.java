@@ -33,6 +33,9 @@ public final class Waiter {
   /** Whether it waits for a lock only until it hears that another thread is using it. */
   public boolean probes;
 
+  /** Set before a try of another kind, and reset as that ends. */
+  public TryKind tryKind = TryKind.IN_TURN;
+
   public int probeNumber;
   public boolean heardBusy;
 
@@ -79,6 +82,15 @@ public final class Waiter {
   public boolean hasRivalInQueue() {
     Lock lock = queuedFor == Mode.NONE || awaited == null ? null : awaited.lock;
     return lock != null && (lock.next() != this || lock.hasSeveralInTurn());
+  }
+
+  /** Returns whether it is trying to read, and may pass the writers that wait. */
+  public boolean passesWriters() {
+    return probes && tryKind != TryKind.IN_TURN;
+  }
+
+  public boolean onlyLooks() {
+    return probes && tryKind == TryKind.LOOKING;
   }
 
   public void endProbe() {

@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * then keeps no object alive. The node's mutex guards it, unless a method says otherwise.
  */
 public class SignalledWrites {
-  /** The tick at which a moment first waited for these to open, or 0. */
+  /** The tick from which a moment's wait for these to open counts, or 0. */
   public long awaitedSinceTick;
+
+  /** When that wait began, on the deadlock clock. */
+  public long awaitedSinceTime;
 
   /** For each object that has been written since the signal, how many steps its draft had then. */
   private final Long2IntMap stepsAtSignal = new Long2IntOpenHashMap(0);

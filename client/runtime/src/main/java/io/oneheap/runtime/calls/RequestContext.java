@@ -64,7 +64,7 @@ public final class RequestContext {
   }
 
   /** An item of a library's class is rather a pooled connection, or a line for the log. */
-  private static boolean isJob(Object item) {
+  static boolean isJob(Object item) {
     return !(item instanceof Runnable) && Installation.get().packages().contain(item.getClass());
   }
 

@@ -1,5 +1,7 @@
 package io.oneheap.runtime.coordination;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.PartlySavedException;
 import java.util.IdentityHashMap;
@@ -7,35 +9,30 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The permits that one atomic body has taken, less those that it has released. They are no part of
- * its batch, so they are given back if that is dropped. Only the body's thread uses an instance.
+ * The acquires of one atomic body. They are no part of its batch, so their permits are given back
+ * if that is dropped. Only the body's thread uses an instance.
  */
 final class BodyPermits {
   private static final ThreadLocal<@Nullable BodyPermits> INNERMOST = new ThreadLocal<>();
 
-  /** What the body holds of one semaphore, and its count of releases for others at the start. */
-  private record Taken(int permits, long freedBefore) {
-    Taken plus(int more) {
-      return new Taken(permits + more, freedBefore);
-    }
-  }
+  private record Taken(LeasedSemaphore semaphore, Acquires.Acquire acquire) {}
 
-  private @Nullable IdentityHashMap<LeasedSemaphore, Taken> taken;
+  private @Nullable List<Taken> taken;
   private boolean hasReturned;
 
-  /** Follows an acquire, or with a negative number a release. */
-  static void count(LeasedSemaphore semaphore, int permits) {
+  /** Follows any acquire. */
+  static void count(LeasedSemaphore semaphore, Acquires.Acquire acquire) {
     BodyPermits body = INNERMOST.get();
     if (body != null) {
-      body.add(semaphore, new Taken(permits, semaphore.freedForOthers()));
+      body.add(new Taken(semaphore, acquire));
     }
   }
 
-  private void add(LeasedSemaphore semaphore, Taken more) {
+  private void add(Taken more) {
     if (taken == null) {
-      taken = new IdentityHashMap<>(1);
+      taken = new ArrayList<>(1);
     }
-    taken.merge(semaphore, more, (earlier, later) -> earlier.plus(later.permits));
+    taken.add(more);
   }
 
   /** Runs the program's body. */
@@ -57,8 +54,7 @@ final class BodyPermits {
               && e instanceof OutcomeUnknownException
               && !(e instanceof PartlySavedException);
       if (taken != null && !mayBeSaved) {
-        taken.replaceAll(
-            (semaphore, held) -> held.plus(-semaphore.takeBack(held.permits, held.freedBefore)));
+        taken.forEach(each -> each.semaphore.takeBack(each.acquire));
       }
       throw e;
     } finally {

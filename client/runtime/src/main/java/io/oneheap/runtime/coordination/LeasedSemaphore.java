@@ -1,5 +1,7 @@
 package io.oneheap.runtime.coordination;
 
+import io.oneheap.runtime.monitors.PermitLedger.Permits;
+import java.util.List;
 import static io.oneheap.runtime.coordination.ShareableSemaphore.requireNotNegative;
 import static java.util.Objects.requireNonNullElse;
 
@@ -27,7 +29,7 @@ final class LeasedSemaphore extends Semaphore implements HeapBacked {
 
   private final String name;
   private final WaitingLine line;
-  private final ReturnedPermits returned = new ReturnedPermits();
+  private final Acquires acquires = new Acquires();
 
   LeasedSemaphore(String name, Gauge stored) {
     super(0);
@@ -111,47 +113,30 @@ final class LeasedSemaphore extends Semaphore implements HeapBacked {
         node.publication.save(strand); // The next holder must see the thread's writes.
       }
     } finally {
-      giveBack(returned.leftToRelease(permits));
+      Acquires.Freed freed = acquires.release(permits, ledger.held());
+      ledger.giveBack(freed.count(), freed.known());
     }
   }
 
   private @Nullable Integer take(IntUnaryOperator wanted) {
-    Integer taken = ledger.take(wanted);
-    if (taken != null) {
-      returned.acquired(taken);
-      BodyPermits.count(this, taken);
+    Permits taken = ledger.take(wanted);
+    if (taken == null) {
+      return null;
     }
-    return taken;
+    BodyPermits.count(this, acquires.add(taken));
+    return taken.count();
   }
 
-  private void giveBack(int permits) {
-    BodyPermits.count(this, -permits);
-    ledger.giveBack(permits);
-  }
-
-  long freedForOthers() {
-    return returned.freedForOthers();
-  }
-
-  /**
-   * Gives back what a failed atomic body has taken, less what other threads may have released for
-   * it since {@link #freedForOthers} was {@code freedBefore}. Returns how many.
-   */
+  /** Gives back what is left of a failed atomic body's acquire. */
   @SuppressWarnings("EmptyCatch")
-  int takeBack(int taken, long freedBefore) {
-    int permits = (int) Math.max(0, taken - (freedForOthers() - freedBefore));
-    if (permits == 0) {
-      return 0;
-    }
+  void takeBack(Acquires.Acquire acquire) {
+    Permits left = acquires.takeBack(acquire);
     try {
-      ledger.giveBack(permits);
-    } catch (IllegalStateException e) {
-      return 0; // Another thread has released them.
-    } catch (HeapException e) {
-      // They have ended with the lease, or the ledger's keeper will save their release.
+      ledger.giveBack(left.count(), List.of(left));
+    } catch (IllegalStateException | HeapException e) {
+      // Another thread has released them, they have ended with the lease, or the ledger's keeper
+      // will save their release.
     }
-    returned.add(permits);
-    return permits;
   }
 
   @Override

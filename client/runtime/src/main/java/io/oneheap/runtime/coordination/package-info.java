@@ -158,6 +158,10 @@
  * outlasts a failover. It comes free about half a second after its node has left or its lease has
  * expired.
  *
+ * <p>A release is for the latest acquire of its thread that has had none. A task, a thread or a
+ * queue's item brings along the acquires of the thread that handed it over. Any other release, as
+ * in a later request, has no acquire of its own, and frees a permit if the node holds one.
+ *
  * <table>
  * <tr><th>Case <th>What happens
  * <tr><td>A caller names another count
@@ -170,7 +174,7 @@
  *         thread's section. It throws {@code PartlySavedException}, since any thread may have saved
  *         work under it. The node can acquire anew
  * <tr><td>That node holds lost permits and new ones
- *     <td>A thread releases those that it acquired itself, and otherwise the lost ones first
+ *     <td>A release with no acquire of its own is for a lost one
  * <tr><td>A release of more than the node holds
  *     <td>Throws {@code IllegalStateException}, and releases none
  * <tr><td>The servers are away

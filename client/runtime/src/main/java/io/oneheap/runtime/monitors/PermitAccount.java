@@ -19,10 +19,6 @@ final class PermitAccount {
   private final Node node = Shared.node();
   private final Strand holder = node.newStrand();
 
-  /** What each thread has taken, and not given back itself. */
-  @SuppressWarnings("ThreadLocalUsage") // It goes with the account.
-  private final ThreadLocal<long[]> taken = ThreadLocal.withInitial(() -> new long[1]);
-
   private int held;
   private boolean hasEnded;
 
@@ -68,21 +64,12 @@ final class PermitAccount {
 
   synchronized void add(int permits) {
     held += permits;
-    taken.get()[0] += permits;
   }
 
   /** Removes up to so many permits, and returns how many. */
   synchronized int remove(int most) {
     int removed = Math.min(most, held);
     held -= removed;
-    return removed;
-  }
-
-  /** Does {@link #remove} for those that this thread took. */
-  int removeOwn(int most) {
-    long[] own = taken.get();
-    int removed = remove((int) Math.min(most, own[0]));
-    own[0] -= removed;
     return removed;
   }
 }

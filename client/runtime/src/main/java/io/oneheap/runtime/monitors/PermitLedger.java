@@ -37,6 +37,25 @@ public final class PermitLedger {
   private static final int HELD = 1;
   private static final int LINE_SLOTS = 2;
 
+  /** Some permits that were taken under one lease. */
+  public static final class Permits {
+    private final PermitAccount account;
+    private final int count;
+
+    private Permits(PermitAccount account, int count) {
+      this.account = account;
+      this.count = count;
+    }
+
+    public int count() {
+      return count;
+    }
+
+    public Permits part(int smaller) {
+      return new Permits(account, smaller);
+    }
+  }
+
   private final Node node = Shared.node();
   private final Handle ledger;
   private final String name;
@@ -68,10 +87,10 @@ public final class PermitLedger {
   }
 
   /**
-   * Takes as many as {@code wanted} makes of those that are available. Returns how many, or null if
-   * there are too few or a timed call gives up.
+   * Takes as many as {@code wanted} makes of those that are available. Returns null if there are too
+   * few, or a timed call gives up.
    */
-  public @Nullable Integer take(IntUnaryOperator wanted) {
+  public @Nullable Permits take(IntUnaryOperator wanted) {
     Slots cached = ledger.clean();
     if (cached != null && isTooFew(available(cached), wanted) && isTooFew(available(), wanted)) {
       return null; // Nodes that keep finding none can all keep a read grant.
@@ -88,7 +107,7 @@ public final class PermitLedger {
         taking.undo();
       }
     }
-    return taken == null || taken < 0 ? null : taken;
+    return taken == null || taking.charged == null ? null : new Permits(taking.charged, taken);
   }
 
   private static boolean isTooFew(int available, IntUnaryOperator wanted) {
@@ -123,7 +142,7 @@ public final class PermitLedger {
 
     void undo() {
       if (charged != null) {
-        charged.removeOwn(permits);
+        charged.remove(permits);
       }
     }
   }
@@ -132,8 +151,8 @@ public final class PermitLedger {
    * Gives permits back. Throws, and fails the thread's section, if any of them has ended with a
    * lease, or may have. The keeper saves what this could not.
    */
-  public void giveBack(int permits) {
-    List<PermitAccount> debited = debit(permits);
+  public void giveBack(int permits, List<Permits> known) {
+    List<PermitAccount> debited = debit(permits, known);
     HeapException failure = null;
     try {
       if (!debited.stream().allMatch(PermitAccount::hasEnded)) {
@@ -160,11 +179,14 @@ public final class PermitLedger {
     return told;
   }
 
-  /**
-   * A thread gives back its own first, and then the oldest, so no live permit goes for a lost one.
-   */
-  private synchronized List<PermitAccount> debit(int permits) {
-    long held = accounts.stream().mapToLong(PermitAccount::held).sum();
+  /** Counts this node's permits, with those that it has lost. */
+  public long held() {
+    return accounts.stream().mapToLong(PermitAccount::held).sum();
+  }
+
+  /** After the known ones it takes the oldest, so that no live permit goes for a lost one. */
+  private synchronized List<PermitAccount> debit(int permits, List<Permits> known) {
+    long held = held();
     if (permits > held) {
       throw new IllegalStateException(
           ("Cannot release %d of the permits \"%s\", since this node holds %d. Release them on the"
@@ -173,13 +195,13 @@ public final class PermitLedger {
     }
     List<PermitAccount> debited = new ArrayList<>();
     int left = permits;
-    for (boolean onlyOwn : List.of(true, false)) {
-      for (PermitAccount account : accounts) {
-        int removed = onlyOwn ? account.removeOwn(left) : account.remove(left);
-        if (removed > 0) {
-          debited.add(account);
-          left -= removed;
-        }
+    List<Permits> inOrder = new ArrayList<>(known);
+    accounts.forEach(account -> inOrder.add(new Permits(account, permits)));
+    for (Permits each : inOrder) {
+      int removed = each.account.remove(Math.min(left, each.count));
+      if (removed > 0) {
+        debited.add(each.account);
+        left -= removed;
       }
     }
     return debited;

@@ -13,7 +13,17 @@ public final class LockMessages {
    */
   public static final int FIRST_KEPT_PROBE = Integer.MAX_VALUE - 15;
 
+  /**
+   * From level 4 on, a probe with a number from this one to that is a reader's. Only a writer that
+   * is inside answers it. If there is none, the node gets a read grant ahead of the queue.
+   */
+  public static final int FIRST_READ_PROBE = 1 << 30;
+
   private LockMessages() {}
+
+  public static boolean isReadProbe(int number) {
+    return number >= FIRST_READ_PROBE && number < FIRST_KEPT_PROBE;
+  }
 
   /** From a node to a server. */
   public interface ToStripe {

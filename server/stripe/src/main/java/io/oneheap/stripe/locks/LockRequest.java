@@ -35,6 +35,9 @@ final class LockRequest {
   /** The number of the node's unanswered probe, or 0. */
   int probe;
 
+  /** Whether a thread of the node is trying to read, and may pass the queue. */
+  boolean passes;
+
   LockRequest(NodeLocks node, Kind kind, Mode mode, List<Want> wants) {
     this.node = node;
     this.kind = kind;

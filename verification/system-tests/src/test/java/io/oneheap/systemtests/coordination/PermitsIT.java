@@ -1,5 +1,11 @@
 package io.oneheap.systemtests.coordination;
 
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Phaser;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,6 +36,11 @@ class PermitsIT {
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
   private static TestNode first;
   private static TestNode second;
+
+  // Each node has its own.
+  private static final Phaser STEPS = new Phaser(2);
+  private static final CountDownLatch HOLDS = new CountDownLatch(1);
+  private static final CountDownLatch HAS_LOST = new CountDownLatch(1);
 
   @BeforeAll
   static void startNodes() {
@@ -99,6 +110,45 @@ class PermitsIT {
     second.run(heap -> assertThat(heap.permits("frozen", 3).availablePermits()).isZero());
     first.run(heap -> heap.permits("frozen", 3).release());
     second.run(heap -> assertThat(heap.permits("frozen", 3).availablePermits()).isOne());
+  }
+
+  @Test
+  void onlyTheThreadWhosePermitWasLostIsTold() {
+    Pending<Void> story =
+        first.start(
+            heap -> {
+              Semaphore permits = heap.permits("told", 2);
+              ExecutorService worker = Executors.newSingleThreadExecutor();
+              Runnable release = permits::release;
+              permits.acquire();
+              worker.submit(release).get();
+              Runnable pay =
+                  () -> {
+                    permits.acquireUninterruptibly();
+                    STEPS.arriveAndAwaitAdvance();
+                    STEPS.arriveAndAwaitAdvance();
+                    assertThatThrownBy(permits::release).isInstanceOf(PartlySavedException.class);
+                  };
+              FutureTask<Void> payer = new FutureTask<>(pay, null);
+              new Thread(payer).start();
+              STEPS.arriveAndAwaitAdvance();
+              HOLDS.countDown();
+              HAS_LOST.await();
+              permits.acquire();
+              permits.release();
+              permits.acquire();
+              worker.submit(release).get();
+              STEPS.arriveAndAwaitAdvance();
+              payer.get();
+              worker.shutdown();
+            });
+    first.run(heap -> HOLDS.await());
+    first.process().freeze();
+    second.run(heap -> heap.permits("told", 2).acquire(2));
+    second.run(heap -> heap.permits("told", 2).release(2));
+    first.process().thaw();
+    first.run(heap -> HAS_LOST.countDown());
+    story.get();
   }
 
   private static void releaseLostPermit(Heap heap) {
@@ -196,6 +246,43 @@ class PermitsIT {
           assertThat(permits.availablePermits()).isOne();
           permits.release();
           assertThat(permits.availablePermits()).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void aFailedBodyDoesNotSwallowTheReleaseOfAnothersPermit() {
+    first.run(
+        heap -> {
+          Semaphore permits = heap.permits("swallowed", 3);
+          ExecutorService payments = Executors.newSingleThreadExecutor();
+          CountDownLatch hasPaid = new CountDownLatch(1);
+          permits.acquire();
+          Future<?> payment =
+              payments.submit(
+                  () -> {
+                    hasPaid.await();
+                    permits.release();
+                    return null;
+                  });
+          failAfter(heap, permits::acquireUninterruptibly);
+          hasPaid.countDown();
+          payment.get();
+          assertThat(permits.availablePermits()).isEqualTo(3);
+          payments.shutdown();
+        });
+  }
+
+  @Test
+  void norThatOfALaterRequestOnItsThread() {
+    first.run(
+        heap -> {
+          Semaphore permits = heap.permits("requests", 3);
+          ExecutorService requests = Executors.newSingleThreadExecutor();
+          requests.submit(() -> permits.acquireUninterruptibly()).get();
+          requests.submit(() -> failAfter(heap, permits::acquireUninterruptibly)).get();
+          requests.submit(() -> permits.release()).get();
+          assertThat(permits.availablePermits()).isEqualTo(3);
+          requests.shutdown();
         });
   }
 

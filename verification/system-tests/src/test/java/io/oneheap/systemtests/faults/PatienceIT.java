@@ -1,5 +1,7 @@
 package io.oneheap.systemtests.faults;
 
+import io.oneheap.cluster.Await;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Heap;
@@ -49,6 +51,11 @@ class PatienceIT {
     final AtomicLong total = new AtomicLong();
     final AtomicBoolean isOpen = new AtomicBoolean();
     final Map<String, Integer> receipts = new ConcurrentHashMap<>();
+    final ReentrantReadWriteLock prices = new ReentrantReadWriteLock();
+
+    List<Long> entriesAndCash() {
+      return List.of((long) ledger.size(), cash);
+    }
   }
 
   interface Work extends Serializable {
@@ -247,6 +254,51 @@ class PatienceIT {
             });
     endSilence();
     assertThat(seen.get()).isEqualTo(10);
+  }
+
+  @Test
+  void soDoAWokenCall_andATryWhoseTurnIsOnThatNode() throws InterruptedException {
+    one.run(heap -> shop(heap, "woken"));
+    silent.run(heap -> write(shop(heap, "woken").shelf));
+    silent.run(heap -> tryToWrite(shop(heap, "woken")));
+    other.run(
+        heap -> {
+          shop(heap, "woken").prices.writeLock().lock();
+          shop(heap, "woken").prices.writeLock().unlock();
+        });
+    silent.process().freeze();
+    var tried = other.start(heap -> tryToWrite(shop(heap, "woken")));
+    var seen =
+        one.submit(
+            heap -> {
+              Shop shop = shop(heap, "woken");
+              CountDownLatch isPaid = new CountDownLatch(1);
+              var reader =
+                  new FutureTask<>(
+                      () -> {
+                        isPaid.await();
+                        return shop.entriesAndCash();
+                      });
+              new Thread(reader).start();
+              synchronized (shop) {
+                shop.cash += 10;
+                isPaid.countDown();
+                synchronized (shop.shelf) {
+                  shop.ledger.add("sold");
+                }
+              }
+              return List.copyOf(reader.get());
+            });
+    boolean wentWithoutTurn = Await.within(SILENCE, tried::isDone);
+    silent.process().thaw();
+    tried.get();
+    assertThat(seen.get()).containsExactly(1L, 10L);
+    assertThat(wentWithoutTurn).isFalse();
+  }
+
+  private static void tryToWrite(Shop shop) {
+    assertThat(shop.prices.writeLock().tryLock()).isTrue();
+    shop.prices.writeLock().unlock();
   }
 
   @Test

@@ -1,5 +1,9 @@
 package io.oneheap.node.engine.locks;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.oneheap.protocol.Release;
+import io.oneheap.node.object.LockTries;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Lock;
 import io.oneheap.node.object.Ticks;
@@ -33,8 +37,11 @@ public final class Probes {
   public void onProbe(long id, long ticket) {
     Lock lock = grants.find(id);
     int seconds = keptSeconds((int) ticket);
-    if (lock != null
-        && lock.isKeptByThreads()
+    boolean isOfReader = LockMessages.isReadProbe((int) ticket);
+    if (lock != null && isOfReader && !LockTries.isKeptByWriter(lock)) {
+      grants.shareWithReaders(lock);
+    } else if (lock != null
+        && LockTries.isKeptByThreads(lock)
         && (seconds < 0
             || (seconds == 0 ? !deadlocks.isHeldUp() : deadlocks.isKept(lock, seconds)))) {
       lock.foundTaken(memberships.nowMicros());
@@ -49,16 +56,26 @@ public final class Probes {
       waiter.holderSeenNanos = memberships.nowNanos();
       if (seconds >= 0) {
         deadlocks.onKept(waiter, seconds);
-      } else if (waiter.probeNumber != 0 && waiter.probeNumber <= number) {
+      } else if (answers(number, waiter.probeNumber)) {
         waiter.heardBusy = true;
         waiter.wake();
       }
     }
   }
 
+  /** A writer that is inside answers every try that is as old. Readers answer no passing one. */
+  private static boolean answers(int number, int asked) {
+    return asked != 0
+        && (LockMessages.isReadProbe(number) || !LockMessages.isReadProbe(asked))
+        && asked % LockMessages.FIRST_READ_PROBE <= number % LockMessages.FIRST_READ_PROBE;
+  }
+
   /** Asks for a thread that only tries the lock. */
   void ask(Lock lock, Waiter waiter) {
-    waiter.probeNumber = send(lock);
+    boolean passes =
+        waiter.passesWriters() && memberships.get(lock.stripe).level() >= Release.FOURTH_LEVEL;
+    waiter.probeNumber = nextNumber() + (passes ? LockMessages.FIRST_READ_PROBE : 0);
+    send(lock, waiter.probeNumber);
     waiter.probeTicks = 0; // Each new active may wait a lease before it grants anything.
     trying.add(waiter);
   }
@@ -69,7 +86,7 @@ public final class Probes {
     if (lock != null && lock.isHeld()) {
       waiter.holderSeenNanos = memberships.nowNanos();
     } else if (lock != null && askedInTick.add(lock)) {
-      send(lock);
+      send(lock, nextNumber());
     }
   }
 
@@ -77,6 +94,7 @@ public final class Probes {
   public void tick() {
     askedInTick.clear();
     trying.removeIf(waiter -> !waiter.probes);
+    repeatReadProbes();
     if (!trying.isEmpty() && memberships.areServing(memberships.everyStripe())) {
       for (Waiter waiter : trying) {
         if (++waiter.probeTicks >= UNANSWERED_TICKS) {
@@ -84,6 +102,20 @@ public final class Probes {
         }
       }
     }
+  }
+
+  /** Nobody remembers such a probe, and a writer may have entered since, or a batch be saved. */
+  private void repeatReadProbes() {
+    Map<Lock, Integer> latest = new LinkedHashMap<>();
+    for (Waiter waiter : trying) {
+      Lock lock = waiter.awaited == null ? null : waiter.awaited.lock;
+      if (lock != null
+          && LockMessages.isReadProbe(waiter.probeNumber)
+          && memberships.areServing(1L << lock.stripe)) {
+        latest.merge(lock, waiter.probeNumber, Math::max);
+      }
+    }
+    latest.forEach(this::send);
   }
 
   public static boolean isUnanswered(Waiter waiter) {
@@ -108,9 +140,12 @@ public final class Probes {
     return number - LockMessages.FIRST_KEPT_PROBE;
   }
 
-  private int send(Lock lock) {
-    lastNumber = lastNumber % (LockMessages.FIRST_KEPT_PROBE - 1) + 1;
-    memberships.get(lock.stripe).link.send(stripe -> stripe.probe(lock.handle.id(), lastNumber));
+  private void send(Lock lock, int number) {
+    memberships.get(lock.stripe).link.send(stripe -> stripe.probe(lock.handle.id(), number));
+  }
+
+  private int nextNumber() {
+    lastNumber = lastNumber % (LockMessages.FIRST_KEPT_PROBE - LockMessages.FIRST_READ_PROBE - 1) + 1;
     return lastNumber;
   }
 }

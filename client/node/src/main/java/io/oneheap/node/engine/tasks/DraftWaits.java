@@ -39,6 +39,9 @@ public final class DraftWaits {
   private static final long PATIENCE_TICKS = 1_000_000_000 / Ticks.NANOS;
   private static final long SIGNALLED_TICKS = 5 * PATIENCE_TICKS;
 
+  /** A block that waits for the heap has this long before its woken readers begin to count, by the clock. */
+  private static final long HELD_UP_TICKS = 2 * PATIENCE_TICKS;
+
   private final Set<Strand> waiting = new LinkedHashSet<>();
 
   /** The tick at which each unsettled batch was first waited for. */
@@ -179,9 +182,22 @@ public final class DraftWaits {
         && writer.holds.on(first) == null) {
       return true;
     }
-    writes.awaitedSinceTick = writes.awaitedSinceTick == 0 ? tick : writes.awaitedSinceTick;
-    return !isRecent(writes.awaitedSinceTick)
-        || !(unsaved == null ? sleeps(reader, writer, false) : sleeps(reader, unsaved));
+    if (writes.awaitedSinceTick == 0) {
+      writes.awaitedSinceTick = tick;
+      writes.awaitedSinceTime = clock.now();
+    }
+    boolean isRecent = isRecent(writes.awaitedSinceTick);
+    // A woken reader that went on could throw, which no fault may bring about.
+    if (signal.wakes() && unsaved != null) {
+      unsaved.wakeWhenSettled(reader.waiter);
+      return false;
+    } else if (signal.wakes()
+        && isRecent
+        && writer.stall.isWaiting()
+        && clock.now() - writes.awaitedSinceTime < HELD_UP_TICKS) {
+      writes.awaitedSinceTick = tick;
+    }
+    return !isRecent || !(unsaved == null ? sleeps(reader, writer, false) : sleeps(reader, unsaved));
   }
 
   private static @Nullable Batch unsavedBatchOf(Strand writer, Strand reader) {
