@@ -1,5 +1,6 @@
 package io.oneheap.runtime.monitors;
 
+import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.monitors.Visit.State;
 import io.oneheap.runtime.sharing.HeldMonitors;
@@ -58,8 +59,10 @@ public final class NamedMonitors {
       habit.visited();
     }
     // The monitors around it would have to take their locks first, and may not need them.
+    // A call that this node is serving would go back to its caller for the same guess.
     return habit != null
         && habit.isEarly()
+        && ExecutorThread.guarded() == null
         && (visit.outer == null || visit.outer.state == State.SHARED);
   }
 

@@ -52,6 +52,9 @@ final class Visit {
   /** Set while it waits for the shared locks from inside the real monitor. */
   volatile boolean isAsking;
 
+  /** Set while the delegated method around it counts as a plain one, and ends that. */
+  @Nullable Runnable resumeDelegated;
+
   private @Nullable Door door;
 
   Visit(Object monitor, String statement, Strand strand, @Nullable Visit outer) {

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.monitors;
 
+import io.oneheap.runtime.shipping.DelegatedBodies;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.host.TimedCalls;
@@ -36,9 +37,7 @@ final class VisitLocks {
   /** Takes them from inside the real monitor. */
   static void takeLate(Visit visit) {
     boolean mayBeInOtherLock =
-        visit.hasLockedOrReadClock
-            || visit.strand.body() != null
-            || HeldMonitors.current().count() > visit.monitors;
+        visit.hasLockedOrReadClock || HeldMonitors.current().count() > visit.monitors;
     Predicate<Handle> attempt =
         lock -> mayBeInOtherLock ? unlessDeadlocked(visit, lock) : patiently(visit, lock);
     visit.door().ask(visit, () -> take(visit, attempt));
@@ -47,6 +46,7 @@ final class VisitLocks {
   private static boolean take(Visit visit, Predicate<Handle> attempt) {
     Node node = Shared.node();
     List<Handle> locks = visit.door().locksOf(visit.monitor);
+    visit.resumeDelegated = DelegatedBodies.beforeName();
     visit.holder = holderFor(visit, locks);
     int taken = 0;
     try {
@@ -71,10 +71,10 @@ final class VisitLocks {
     }
   }
 
-  /** A snapshot and a delegated method may take no new lock, so a second strand holds that. */
+  /** A snapshot may take no new lock, so a second strand holds that. */
   private static Strand holderFor(Visit visit, List<Handle> locks) {
     Strand own = visit.strand;
-    if (own.mayTakeAnyLock() || (own.shippedBody() == null && own.holds(locks.get(0)))) {
+    if (own.mayTakeAnyLock() || own.holds(locks.get(0))) {
       return own;
     }
     for (Visit each = visit.outer; each != null; each = each.outer) {
@@ -105,11 +105,11 @@ final class VisitLocks {
     visit.holder.takesProgramsLock();
     try {
       while (!Boolean.TRUE.equals(TimedCalls.despiteInterrupts(attempt))) {
-        if (visit.strand.body() != null || holdsUpOtherThread(visit)) {
+        if (holdsUpOtherThread(visit)) {
           throw new UnshareableException(
               ("This thread has waited %d s for %s, and may be in a deadlock. Its block first used"
-                      + " shared data inside another lock, such as a logger's or a @Delegated"
-                      + " method's. Use shared data before that lock, or take heap.lock(name) in"
+                      + " shared data inside another lock, such as a logger's."
+                      + " Use shared data before that lock, or take heap.lock(name) in"
                       + " place of the monitor.")
                   .formatted(node.timeLimit().toSeconds(), lock.instance()));
         }
@@ -143,11 +143,24 @@ final class VisitLocks {
     visit.locks = List.of();
     locks.forEach(lock -> Shared.node().releaseUnchanged(visit.holder, lock));
     visit.holder = visit.strand;
+    resumeDelegated(visit);
+  }
+
+  private static void resumeDelegated(Visit visit) {
+    Runnable resume = visit.resumeDelegated;
+    visit.resumeDelegated = null;
+    if (resume != null) {
+      resume.run();
+    }
   }
 
   static void release(Visit visit) {
     if (visit.isOnOwnStrand()) {
-      release(visit.locks);
+      try {
+        release(visit.locks);
+      } finally {
+        resumeDelegated(visit);
+      }
     } else {
       giveUp(visit);
     }

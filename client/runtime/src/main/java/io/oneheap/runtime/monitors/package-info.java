@@ -56,10 +56,10 @@
  *       reads a setting, read that before it.
  *   <li><b>{@code notify} wakes</b> its own node's waiters, and those of other nodes that have used
  *       shared data in their block.
- *   <li><b>In a snapshot or a <code>&#64;Delegated</code> method</b> the monitor keeps out other
- *       nodes too, but {@code notify} wakes only its own node. A snapshot still reads its one
- *       moment. Such a method's writes are saved only as it returns, so the monitor's next holder
- *       may miss them.
+ *   <li><b>In a snapshot</b> the monitor keeps out other nodes too, but {@code notify} wakes only
+ *       its own node. The snapshot still reads its one moment.
+ *   <li><b>A <code>&#64;Delegated</code> method</b> that needs the shared lock runs on its caller's
+ *       thread, as a plain synchronized one does. So does such a method of a stored service.
  *   <li><b>A lock has a name for each service that has it,</b> and for the first names of renamed
  *       classes and fields. A thread takes them all, so nodes with one name in common exclude each
  *       other.

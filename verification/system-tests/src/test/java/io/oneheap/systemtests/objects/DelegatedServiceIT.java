@@ -1,5 +1,6 @@
 package io.oneheap.systemtests.objects;
 
+import java.util.stream.Stream;
 import static io.oneheap.systemtests.objects.Turns.LIMIT;
 import static io.oneheap.systemtests.objects.Turns.named;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +32,16 @@ class DelegatedServiceIT extends TwoNodes {
     }
   }
 
+  static final class Counter {
+    int calls;
+
+    @Delegated
+    synchronized long visit() {
+      calls++;
+      return System.nanoTime();
+    }
+  }
+
   static final class Till {
     @Delegated
     synchronized int sell(Show show) {
@@ -59,11 +70,35 @@ class DelegatedServiceIT extends TwoNodes {
     assertThat(counted).isEqualTo(2);
   }
 
+  @Test
+  void callsFromTwoNodesLoseNoSale() {
+    Stream.of(alice, bob)
+        .map(
+            node ->
+                node.start(
+                    heap -> {
+                      office = named("busy", new Office());
+                      Show show = heap.root("busy show", Show::new);
+                      for (int i = 0; i < 100; i++) {
+                        heap.root("busy till " + i % 3, Till::new).sell(show);
+                        office.sell(show);
+                      }
+                    }))
+        .toList()
+        .forEach(Pending::get);
+    assertThat(bob.<Integer>call(heap -> office.count(heap.root("busy show", Show::new))))
+        .isEqualTo(400);
+  }
+
+  @Test
+  void aStoredServicesMethodTakesTheLockOfItsName() {
+    Turns.Visitor visitor =
+        heap -> heap.root("stored counter", () -> named("stored", new Counter()))::visit;
+    assertThat(Turns.waits(alice, heap -> named("stored", new Counter()), bob, visitor)).isTrue();
+  }
+
   /** Alice stays until Bob has counted, so the outcome rests on no timing. */
   @Test
-  @ExpectedToFail(
-      value = "delegated-method-leaves-service-early: its writes are saved only as it returns",
-      withExceptions = AssertionError.class)
   void theMonitorsNextHolderSeesItsWrites(@TempDir File directory) {
     File sold = new File(directory, "sold");
     File counted = new File(directory, "counted");
