@@ -1,10 +1,9 @@
 package io.oneheap.runtime.coordination;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.PartlySavedException;
-import java.util.IdentityHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

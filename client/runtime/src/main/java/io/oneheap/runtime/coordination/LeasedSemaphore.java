@@ -1,7 +1,5 @@
 package io.oneheap.runtime.coordination;
 
-import io.oneheap.runtime.monitors.PermitLedger.Permits;
-import java.util.List;
 import static io.oneheap.runtime.coordination.ShareableSemaphore.requireNotNegative;
 import static java.util.Objects.requireNonNullElse;
 
@@ -10,10 +8,12 @@ import io.oneheap.node.api.Node;
 import io.oneheap.node.host.TimedCalls;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.monitors.PermitLedger;
+import io.oneheap.runtime.monitors.PermitLedger.Permits;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.shipping.Traps;
 import io.oneheap.runtime.spi.HeapBacked;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;

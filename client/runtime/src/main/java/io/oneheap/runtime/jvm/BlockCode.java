@@ -20,6 +20,7 @@ import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
@@ -30,6 +31,13 @@ import org.objectweb.asm.tree.MethodNode;
 public final class BlockCode {
   /** The place of a synchronized method, among its own blocks. */
   public static final int WHOLE_METHOD = -1;
+
+  /** The place of a method's first call that takes an explicit lock. Later ones count down. */
+  private static final int FIRST_LOCKING = -2;
+
+  private static final Pattern LOCKING =
+      Pattern.compile(
+          "java/util/concurrent/locks/(Reentrant)?Lock\\.(lock|lockInterruptibly|tryLock)");
 
   private static final int DEEPEST_CALL = 40;
 
@@ -75,6 +83,17 @@ public final class BlockCode {
     return String.join(";;", owner, method.name, String.valueOf(place), method.desc);
   }
 
+  /** Names what follows a call that {@link #takesExplicitLock}. Its place counts those calls. */
+  public static String nameOfLocking(String owner, MethodNode method, int place) {
+    return nameOf(owner, method, FIRST_LOCKING - place);
+  }
+
+  public static boolean takesExplicitLock(AbstractInsnNode step) {
+    return step instanceof MethodInsnNode call
+        && call.owner.startsWith("java/util/concurrent/locks/")
+        && LOCKING.matcher(call.owner + "." + call.name).matches();
+  }
+
   public static BlockCode of(String statement, Collection<Class<?>> services) {
     String[] parts = statement.split(";;", 4);
     BlockCode code =
@@ -100,23 +119,36 @@ public final class BlockCode {
 
   private void walkStatement(MethodNode method, int place) {
     InsnList code = method.instructions;
+    boolean isExplicit = place <= FIRST_LOCKING;
     List<AbstractInsnNode> entries =
-        OwnCode.stepsOf(method).filter(step -> step.getOpcode() == MONITORENTER).toList();
-    int from = place < 0 || place >= entries.size() ? 0 : code.indexOf(entries.get(place)) + 1;
+        OwnCode.stepsOf(method)
+            .filter(step -> isExplicit ? takesExplicitLock(step) : step.getOpcode() == MONITORENTER)
+            .toList();
+    int index = isExplicit ? FIRST_LOCKING - place : place;
+    AbstractInsnNode entry = index < 0 || index >= entries.size() ? null : entries.get(index);
+    int from = entry == null ? 0 : code.indexOf(entry) + 1;
     // A compiler puts the handler that unlocks straight after the block.
+    int start =
+        method.tryCatchBlocks.stream()
+            .filter(range -> from > 0 && range.type == null && code.indexOf(range.start) >= from)
+            .mapToInt(range -> code.indexOf(range.start))
+            .min()
+            .orElse(-1);
     int to =
         method.tryCatchBlocks.stream()
-            .filter(range -> from > 0 && range.type == null && code.indexOf(range.start) == from)
+            .filter(range -> range.type == null && code.indexOf(range.start) == start)
             .mapToInt(range -> code.indexOf(range.handler))
             .filter(handler -> handler > from)
             .max()
             .orElse(code.size());
+    // A try's answer shows when the lock was taken, as a clock does.
+    boolean isTry = entry instanceof MethodInsnNode call && call.name.equals("tryLock");
     for (int at = 0; at < from; at++) { // A variable may bring a container into the block.
       if (code.get(at) instanceof FieldInsnNode access) {
         note(access, false);
       }
     }
-    if (!walk(code, from, to, false)) {
+    if (!walk(code, from, to, isTry)) {
       classes.clear(); // What is left is the guess of a container, with no lock or clock before it.
       containerFields.clear();
       staticFields.clear();

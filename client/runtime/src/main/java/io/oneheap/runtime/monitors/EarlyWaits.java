@@ -41,7 +41,9 @@ final class EarlyWaits {
     Waiters waiters = Waiters.onMonitor(handle);
     Handle generation = waiters.join();
     held.leave(inherited);
-    Thread watcher = Background.start(() -> watch(object, waiters, generation, limitNanos));
+    Thread watcher =
+        Background.start(
+            () -> watch(() -> InheritedMonitor.wakeAll(object), waiters, generation, limitNanos));
     try {
       object.wait();
     } finally {
@@ -51,13 +53,12 @@ final class EarlyWaits {
     }
   }
 
-  static void watch(Object object, Waiters waiters, Handle generation, long limitNanos) {
+  static void watch(Runnable wake, Waiters waiters, Handle generation, long limitNanos) {
     try {
       waiters.sleep(generation, limitNanos);
-      InheritedMonitor.wakeAll(object);
+      wake.run();
     } catch (HeapException e) {
-      InheritedMonitor.wakeAll(
-          object); // The waiter meets the same failure when it takes the lock again.
+      wake.run(); // The waiter meets the same failure when it takes the lock again.
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt(); // The waiter has woken by itself.
     }

@@ -6,12 +6,14 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.jvm.Background;
+import io.oneheap.runtime.sharing.MonitorNames;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Finds out whether a {@code notify} in one of the {@link NamedMonitors} concerns another node, for
@@ -33,8 +35,11 @@ final class FarWaiters {
    * in an outage, another thread wakes them later.
    */
   static boolean mustBeWoken(Visit visit) {
-    if (visit.strand.hasUnpublishedWork()) {
-      return true; // A waiter that comes later would not see it yet.
+    // A static's or an explicit lock's signal is mostly for a local worker, and must stay local.
+    if (visit.strand.hasUnpublishedWork()
+        && !(visit.monitor instanceof ReentrantLock)
+        && MonitorNames.has(visit.monitor, MonitorNames.VALUES | MonitorNames.SERVICES)) {
+      return true; // A waiter that comes later would not see that work yet.
     }
     Door door = visit.door();
     for (Handle lock : door.locksOf(visit.monitor)) {

@@ -1,12 +1,12 @@
 package io.oneheap.runtime.monitors;
 
-import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.monitors.Visit.State;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.MonitorNames;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.SharedCode;
+import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.JoinedHeap;
 import java.util.Map;
@@ -39,9 +39,7 @@ public final class NamedMonitors {
     if (!JoinedHeap.exists() || !MonitorNames.has(monitor, sorts) || Thread.holdsLock(monitor)) {
       return;
     }
-    if (!isUsed) {
-      isUsed = true;
-    }
+    noteUse();
     HeldMonitors held = HeldMonitors.current();
     Visit visit = new Visit(monitor, statement, Shared.node().strand(), Visit.innermost(held));
     Door door = visit.doorIfAny();
@@ -51,6 +49,12 @@ public final class NamedMonitors {
       door.comeEarly(visit, true);
     }
     held.visit = visit;
+  }
+
+  static void noteUse() {
+    if (!isUsed) {
+      isUsed = true;
+    }
   }
 
   private static boolean isEarlyByHabit(Visit visit) {
@@ -127,16 +131,20 @@ public final class NamedMonitors {
     for (Visit visit = innermost; visit != null; visit = visit.outer) {
       if (visit.state == State.LOCAL && !visit.hasLockedOrReadClock) {
         visit.hasLockedOrReadClock = true; // First, since reading the code may come back here.
-        Habit habit = Habit.find(visit);
-        if ((habit != null && habit.usesAfterLockOrClock)
-            || visit.isGivenSharedData
-            || SharedCode.followsLockOrClockIn(visit.statement, visit.owner)) {
+        if (mayUseAfterLockOrClock(visit)) {
           visit.hasLockedOrReadClock = false; // That step has yet to come.
           share(visit, innermost);
           return;
         }
       }
     }
+  }
+
+  static boolean mayUseAfterLockOrClock(Visit visit) {
+    Habit habit = Habit.find(visit);
+    return (habit != null && habit.usesAfterLockOrClock)
+        || visit.isGivenSharedData
+        || SharedCode.followsLockOrClockIn(visit.statement, visit.owner);
   }
 
   private static void beforeUse() {
@@ -185,11 +193,14 @@ public final class NamedMonitors {
 
   /** Follows {@code monitorexit}, for any unshared monitor. */
   static void leave(HeldMonitors held, Object monitor) {
-    Visit visit = Visit.innermost(held);
-    if (visit == null || visit.monitor != monitor || held.contains(monitor)) {
-      return;
+    Visit visit = held.visit == null ? null : Visit.to(monitor);
+    if (visit != null && !held.contains(monitor)) {
+      leave(held, visit);
     }
-    held.visit = visit.outer;
+  }
+
+  static void leave(HeldMonitors held, Visit visit) {
+    visit.end(held);
     visit.strand.beforeNextUse(null);
     try {
       visit.leftMonitor();
@@ -200,8 +211,9 @@ public final class NamedMonitors {
         VisitLocks.release(visit);
       }
     } finally {
-      if (visit.outer != null) {
-        watch(visit.outer);
+      Visit innermost = Visit.innermost(held);
+      if (innermost != null) {
+        watch(innermost);
       }
     }
   }

@@ -7,6 +7,7 @@ import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.jvm.Background;
 import io.oneheap.runtime.monitors.Visit.State;
 import io.oneheap.runtime.sharing.HeldMonitors;
+import io.oneheap.runtime.sharing.InheritedMonitor;
 import io.oneheap.runtime.sharing.MonitorLocks;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.List;
@@ -18,7 +19,7 @@ import java.util.List;
  */
 @SuppressWarnings("WaitNotInLoop") // The loop is the caller's.
 final class NamedWaits {
-  private interface Sleep {
+  interface Sleep {
     void run() throws InterruptedException;
   }
 
@@ -69,7 +70,7 @@ final class NamedWaits {
         };
     door.waiters++;
     try {
-      awaitAny(visit.locks, visit.monitor, sleep);
+      awaitAny(visit.locks, () -> InheritedMonitor.wakeAll(visit.monitor), sleep);
     } finally {
       door.waiters--;
       door.left(visit);
@@ -81,7 +82,7 @@ final class NamedWaits {
   static void awaitAny(List<Handle> locks, long limitNanos) throws InterruptedException {
     Object bell = new Object();
     synchronized (bell) {
-      awaitAny(locks, bell, () -> sleep(bell, limitNanos));
+      awaitAny(locks, () -> InheritedMonitor.wakeAll(bell), () -> sleep(bell, limitNanos));
     }
   }
 
@@ -89,8 +90,7 @@ final class NamedWaits {
    * Leaves the locks, the last one first, sleeps, and takes them back in order. For each, another
    * thread watches the heap and rings the bell.
    */
-  private static void awaitAny(List<Handle> locks, Object bell, Sleep sleep)
-      throws InterruptedException {
+  static void awaitAny(List<Handle> locks, Runnable bell, Sleep sleep) throws InterruptedException {
     if (locks.isEmpty()) {
       sleep.run();
       return;
@@ -109,7 +109,7 @@ final class NamedWaits {
         .await(Waiters.MONITOR, watching, HeapLock.PATIENTLY);
   }
 
-  private static void watchAgain() {
+  static void watchAgain() {
     NamedMonitors.watch(requireNonNull(Visit.innermost(HeldMonitors.current())));
   }
 
@@ -139,23 +139,30 @@ final class NamedWaits {
   /** Wakes the waiters of this node, and those of the others if the monitor has a name. */
   static void signal(Object monitor, boolean all) {
     Visit visit = Visit.to(monitor);
-    boolean mayWakeOthers = visit != null && visit.strand.mayTakeAnyLock();
-    if (visit != null && mayWakeOthers && !visit.hasLocks() && FarWaiters.mustBeWoken(visit)) {
-      visit.strand.usesSharedData();
-    }
-    if (visit != null && mayWakeOthers && visit.hasLocks()) {
-      visit.strand.beforeNextUse(null);
-      try {
-        visit.locks.forEach(lock -> HeapLock.monitorOf(lock).signal());
-      } finally {
-        watchAgain();
-      }
+    if (visit != null) {
+      wakeOtherNodes(visit);
     }
     Door door = visit == null ? Door.find(monitor) : visit.doorIfAny();
     if (all || (visit != null && visit.hasLocks()) || (door != null && door.hasThreadAside())) {
       monitor.notifyAll();
     } else {
       monitor.notify();
+    }
+  }
+
+  static void wakeOtherNodes(Visit visit) {
+    if (!visit.strand.mayTakeAnyLock()) {
+      return;
+    } else if (!visit.hasLocks() && FarWaiters.mustBeWoken(visit)) {
+      visit.strand.usesSharedData();
+    }
+    if (visit.hasLocks()) {
+      visit.strand.beforeNextUse(null);
+      try {
+        visit.locks.forEach(lock -> HeapLock.monitorOf(lock).signal());
+      } finally {
+        watchAgain();
+      }
     }
   }
 }

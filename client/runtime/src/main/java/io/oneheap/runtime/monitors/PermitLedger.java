@@ -87,8 +87,8 @@ public final class PermitLedger {
   }
 
   /**
-   * Takes as many as {@code wanted} makes of those that are available. Returns null if there are too
-   * few, or a timed call gives up.
+   * Takes as many as {@code wanted} makes of those that are available. Returns null if there are
+   * too few, or a timed call gives up.
    */
   public @Nullable Permits take(IntUnaryOperator wanted) {
     Slots cached = ledger.clean();

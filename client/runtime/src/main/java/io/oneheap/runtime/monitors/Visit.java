@@ -8,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread's stay in a monitor that has a name, from its outermost entry to its exit. Other
- * threads call only {@link #waitsForLocks}.
+ * One thread's stay in a monitor or an explicit lock that has a name, from its outermost entry to
+ * its exit. Other threads call only {@link #waitsForLocks}.
  */
 final class Visit {
   /** Where the thread is, and what it has done there. */
@@ -28,7 +28,9 @@ final class Visit {
   final String statement;
 
   final Strand strand;
-  final @Nullable Visit outer;
+
+  /** It changes if an explicit lock is left out of order. */
+  @Nullable Visit outer;
 
   State state = State.OUTSIDE;
 
@@ -105,6 +107,17 @@ final class Visit {
   Door door() {
     door = door != null ? door : Door.of(this);
     return door;
+  }
+
+  /** Takes this out of its thread's visits. */
+  void end(HeldMonitors held) {
+    if (held.visit == this) {
+      held.visit = outer;
+      return;
+    }
+    for (Visit each = innermost(held); each != null; each = each.outer) {
+      each.outer = each.outer == this ? outer : each.outer;
+    }
   }
 
   /** Precedes a wait, or follows the exit. */

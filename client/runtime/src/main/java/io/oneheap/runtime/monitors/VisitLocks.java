@@ -1,6 +1,5 @@
 package io.oneheap.runtime.monitors;
 
-import io.oneheap.runtime.shipping.DelegatedBodies;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.host.TimedCalls;
@@ -9,8 +8,10 @@ import io.oneheap.node.section.Patience;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.shipping.DelegatedBodies;
 import java.lang.management.LockInfo;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
@@ -19,6 +20,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,16 @@ final class VisitLocks {
     Predicate<Handle> attempt =
         lock -> mayBeInOtherLock ? unlessDeadlocked(visit, lock) : patiently(visit, lock);
     visit.door().ask(visit, () -> take(visit, attempt));
+  }
+
+  /** Takes them from inside an explicit lock, unless the attempt gives up. */
+  static boolean tryLate(Visit visit, BiPredicate<Strand, Handle> attempt) {
+    visit.door().ask(visit, () -> take(visit, attempt));
+    return visit.hasLocks();
+  }
+
+  static boolean take(Visit visit, BiPredicate<Strand, Handle> attempt) {
+    return take(visit, lock -> attempt.test(visit.holder, lock));
   }
 
   private static boolean take(Visit visit, Predicate<Handle> attempt) {
@@ -133,8 +146,15 @@ final class VisitLocks {
 
   private static boolean isVisited(LockInfo lock, @Nullable Visit visit) {
     return visit != null
-        && (lock.getIdentityHashCode() == System.identityHashCode(visit.monitor)
+        && (lock.getIdentityHashCode() == System.identityHashCode(blockerOf(visit.monitor))
             || isVisited(lock, visit.outer));
+  }
+
+  /** Returns what the JVM says that a monitor's or a lock's waiters wait for. */
+  private static @Nullable Object blockerOf(Object locked) {
+    return locked.getClass() == ReentrantLock.class
+        ? JdkInternals.get(locked, PrivateFields.field(ReentrantLock.class, "sync"))
+        : locked;
   }
 
   /** Leaves locks under which the thread has done nothing. */

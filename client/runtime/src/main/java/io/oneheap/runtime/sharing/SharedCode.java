@@ -58,6 +58,9 @@ public final class SharedCode {
 
   /** Takes a statement as {@link BlockCode} names it, and its {@code this}. */
   public static boolean followsLockOrClockIn(String statement, Object owner) {
+    if (statement.isEmpty()) {
+      return false; // A library has taken the lock.
+    }
     Verdict verdict = VERDICTS.get(statement);
     if (verdict == null || (!verdict.mayUse && verdict.news != NEWS.get())) {
       verdict = (verdict == null ? read(statement, owner) : verdict).now();

@@ -1,12 +1,12 @@
 package io.oneheap.stripe.locks;
 
-import java.util.stream.IntStream;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Release;
 import io.oneheap.protocol.message.LockMessages;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 
 /** Finds out for a queued node whether a lock is in use, or its grant only lies idle. */
 public final class Probes {

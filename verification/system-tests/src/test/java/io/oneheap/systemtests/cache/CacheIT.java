@@ -16,6 +16,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.LocalMonitors;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.Serializable;
 import java.time.Duration;
@@ -179,7 +180,7 @@ class CacheIT {
           Map<Integer, Integer> cache = heap.cache(name, HOUR, 10);
           AtomicInteger step = heap.root(name, AtomicInteger::new);
           cache.put(0, 1);
-          synchronized (CacheIT.class) {
+          synchronized (LocalMonitors.create()) {
             int seen = cache.get(0);
             step.incrementAndGet();
             until(() -> step.get() == 2);

@@ -10,6 +10,7 @@ import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.LocalMonitors;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.time.Duration;
 import java.util.Arrays;
@@ -85,7 +86,7 @@ class LikeAMapIT {
               Map<Integer, Integer> cache = cache(heap, call);
               AtomicInteger step = step(heap, call);
               cache.put(0, 1);
-              synchronized (LikeAMapIT.class) {
+              synchronized (LocalMonitors.create()) {
                 int next = cache.get(0) + 1;
                 step.incrementAndGet();
                 until(() -> step.get() == 2);

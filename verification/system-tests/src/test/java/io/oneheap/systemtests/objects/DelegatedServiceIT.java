@@ -1,6 +1,5 @@
 package io.oneheap.systemtests.objects;
 
-import java.util.stream.Stream;
 import static io.oneheap.systemtests.objects.Turns.LIMIT;
 import static io.oneheap.systemtests.objects.Turns.named;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,9 +9,9 @@ import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import java.io.File;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delegated method that calls a service's synchronized method. */
 class DelegatedServiceIT extends TwoNodes {

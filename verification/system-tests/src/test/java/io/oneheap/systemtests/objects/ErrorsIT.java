@@ -28,8 +28,10 @@ class ErrorsIT extends TwoNodes {
         });
   }
 
-  static synchronized void writeUnderTheClassMonitor(Box box) {
-    box.count++;
+  static void writeUnderTheClassMonitor(Box box) {
+    synchronized (StringBuilder.class) {
+      box.count++;
+    }
   }
 
   @Test
@@ -39,7 +41,7 @@ class ErrorsIT extends TwoNodes {
         bob,
         box -> {
           assertThatThrownBy(() -> writeUnderTheClassMonitor(box))
-              .hasMessageContaining("the class " + ErrorsIT.class.getName());
+              .hasMessageContaining("the class java.lang.StringBuilder");
           synchronized (new StringBuilder()) {
             assertThatThrownBy(() -> box.count++)
                 .hasMessageContaining("an unshared java.lang.StringBuilder");

@@ -3,7 +3,6 @@ package io.oneheap.systemtests.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
 import java.math.BigDecimal;
@@ -130,17 +129,17 @@ class StaticConstantsIT extends TwoNodes {
   }
 
   @Test
-  void aConstantThatGoesByNameIsASharedLock_unlessTheStatementNamesItsField() {
+  void aConstantThatGoesByNameIsASharedLock() {
     share(() -> new Box(Money.ZERO))
         .on(
             bob,
             box -> {
               Object constant = box.value;
               synchronized (Money.ZERO) {
-                assertThatThrownBy(() -> box.count++).isInstanceOf(UnlockedWriteException.class);
+                assertThat(++box.count).isOne();
               }
               synchronized (constant) {
-                assertThat(++box.count).isOne();
+                assertThat(++box.count).isEqualTo(2);
               }
             });
   }

@@ -180,7 +180,7 @@ class ValueMonitorsIT extends TwoNodes {
   }
 
   @Test
-  void aNodesOwnLiteralKeepsOutNoOtherNode_thoughItsTextIsStored() {
+  void aLiteralThatGuardsNothingSharedKeepsOutNoOtherNode_thoughItsTextIsStored() {
     File flag = new File(directory, "both were inside");
     Pending<Void> working =
         alice.start(
@@ -196,8 +196,9 @@ class ValueMonitorsIT extends TwoNodes {
           heap.root("role", AtomicReference<String>::new).set(WORKER);
           assertThat(Await.within(LIMIT, heap.root("works", AtomicBoolean::new)::get)).isTrue();
           synchronized (WORKER) {
-            Files.createFile(flag.toPath());
+            assertThat(Thread.holdsLock(WORKER)).isTrue();
           }
+          Files.createFile(flag.toPath());
         });
     working.get();
   }

@@ -1,16 +1,16 @@
 package io.oneheap.node.engine.locks;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.oneheap.protocol.Release;
-import io.oneheap.node.object.LockTries;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Lock;
+import io.oneheap.node.object.LockTries;
 import io.oneheap.node.object.Ticks;
 import io.oneheap.node.object.Waiter;
+import io.oneheap.protocol.Release;
 import io.oneheap.protocol.message.LockMessages;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Asks whether a thread on another node is using a lock, and answers the same for other nodes. */
@@ -145,7 +145,8 @@ public final class Probes {
   }
 
   private int nextNumber() {
-    lastNumber = lastNumber % (LockMessages.FIRST_KEPT_PROBE - LockMessages.FIRST_READ_PROBE - 1) + 1;
+    lastNumber =
+        lastNumber % (LockMessages.FIRST_KEPT_PROBE - LockMessages.FIRST_READ_PROBE - 1) + 1;
     return lastNumber;
   }
 }

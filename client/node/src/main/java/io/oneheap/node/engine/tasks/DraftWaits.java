@@ -39,7 +39,10 @@ public final class DraftWaits {
   private static final long PATIENCE_TICKS = 1_000_000_000 / Ticks.NANOS;
   private static final long SIGNALLED_TICKS = 5 * PATIENCE_TICKS;
 
-  /** A block that waits for the heap has this long before its woken readers begin to count, by the clock. */
+  /**
+   * A block that waits for the heap has this long before its woken readers begin to count, by the
+   * clock.
+   */
   private static final long HELD_UP_TICKS = 2 * PATIENCE_TICKS;
 
   private final Set<Strand> waiting = new LinkedHashSet<>();
@@ -197,7 +200,8 @@ public final class DraftWaits {
         && clock.now() - writes.awaitedSinceTime < HELD_UP_TICKS) {
       writes.awaitedSinceTick = tick;
     }
-    return !isRecent || !(unsaved == null ? sleeps(reader, writer, false) : sleeps(reader, unsaved));
+    return !isRecent
+        || !(unsaved == null ? sleeps(reader, writer, false) : sleeps(reader, unsaved));
   }
 
   private static @Nullable Batch unsavedBatchOf(Strand writer, Strand reader) {
