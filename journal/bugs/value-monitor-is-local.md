@@ -38,3 +38,7 @@ So these monitors too [take their lock at the first use of shared data](singleto
 
 - **A value that has been in the heap** still takes it at the door. Its copies may be several instances, so even on one node only the shared lock keeps them apart. The result of `intern()` is one instance.
 - **Left:** equal strings that are not interned still have one lock once their blocks use shared data. That matters only to a program that relies on both being inside at once.
+
+## Literals and static fields
+
+These statements now [take the late lock too](../decisions/static-locks.md). An `Optional`, a `List.of` and a statement in a library are left, and were not tried.

@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -50,6 +52,11 @@ public final class BlockCode {
           "java/lang/Thread\\.start"
               + "|(java/util/.*|.*Executor)\\.(execute|submit.*|invokeA(ll|ny)|parallel.*|.*Async)");
 
+  private static final Pattern CALLS_BACK_OR_WAITS =
+      Pattern.compile(
+          "(java/util/function/|kotlin/jvm/functions/|java/lang/(Runnable|reflect/|invoke/Method)"
+              + "|java/util/concurrent/(Callable|locks/Condition)).*|.*\\.(wait|notify|notifyAll)");
+
   /** The libraries that take a connection from a pool, and then run a statement. */
   private static final Pattern DATABASES =
       Pattern.compile(
@@ -68,12 +75,14 @@ public final class BlockCode {
   private final Collection<Class<?>> services;
   private final Map<String, List<ClassNode>> lineages = new HashMap<>();
   private final Map<Entry, Boolean> walked = new HashMap<>();
+  private final boolean seeksWrites;
   private boolean reachesOut;
   private int depth;
 
   private record Entry(MethodNode method, boolean isAfter) {}
 
-  private BlockCode(Class<?> neighbour, Collection<Class<?>> services) {
+  private BlockCode(Class<?> neighbour, Collection<Class<?>> services, boolean seeksWrites) {
+    this.seeksWrites = seeksWrites;
     this.neighbour = neighbour;
     this.services = services;
   }
@@ -94,10 +103,15 @@ public final class BlockCode {
         && LOCKING.matcher(call.owner + "." + call.name).matches();
   }
 
-  public static BlockCode of(String statement, Collection<Class<?>> services) {
+  /**
+   * With {@code seeksWrites} it reads what the whole statement may <i>change</i>. A callback, or a
+   * container that it is given, then counts as reaching out.
+   */
+  public static BlockCode of(String statement, Collection<Class<?>> services, boolean seeksWrites) {
     String[] parts = statement.split(";;", 4);
     BlockCode code =
-        new BlockCode(Installation.get().loadNamed(parts[0].replace('/', '.')), services);
+        new BlockCode(
+            Installation.get().loadNamed(parts[0].replace('/', '.')), services, seeksWrites);
     Call call = new Call(parts[0], parts[1], parts[3], false);
     code.lineageOf(parts[0]).stream()
         .limit(1)
@@ -148,7 +162,11 @@ public final class BlockCode {
         note(access, false);
       }
     }
-    if (!walk(code, from, to, isTry)) {
+    reachesOut |=
+        seeksWrites
+            && Stream.of(Type.getArgumentTypes(method.desc))
+                .anyMatch(type -> isContainer(type.getDescriptor()));
+    if (!walk(code, from, to, isTry || seeksWrites)) {
       classes.clear(); // What is left is the guess of a container, with no lock or clock before it.
       containerFields.clear();
       staticFields.clear();
@@ -163,7 +181,7 @@ public final class BlockCode {
       AbstractInsnNode step = code.get(at);
       boolean wasAfter = isAfter;
       if (step instanceof FieldInsnNode access) {
-        note(access, isAfter);
+        note(access, isAfter && (!seeksWrites || access.getOpcode() == PUTFIELD));
       } else if (step instanceof JumpInsnNode jump && isAfter) {
         int target = Math.max(from, code.indexOf(jump.label));
         if (target < firstAfter) { // The loop's next round.
@@ -221,10 +239,12 @@ public final class BlockCode {
             || (OutsideCalls.isHeaps(owner) && call.isVirtual() && !owner.endsWith("Exception"))
             || HANDING_OVER.matcher(owner + "." + call.name()).matches();
     reachesOut |= isAfter && usesSharedData;
+    reachesOut |= seeksWrites && CALLS_BACK_OR_WAITS.matcher(owner + "." + call.name()).matches();
     return isAfter || OutsideCalls.mayLockOrReadClock(owner, call.name(), call.descriptor());
   }
 
   private boolean followToServices(Call call, boolean isAfter) {
+    reachesOut |= seeksWrites;
     if (isAfter) {
       classes.add(call.owner()); // The receiver may be a shared object.
     }

@@ -6,14 +6,12 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.jvm.Background;
-import io.oneheap.runtime.sharing.MonitorNames;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Finds out whether a {@code notify} in one of the {@link NamedMonitors} concerns another node, for
@@ -36,9 +34,7 @@ final class FarWaiters {
    */
   static boolean mustBeWoken(Visit visit) {
     // A static's or an explicit lock's signal is mostly for a local worker, and must stay local.
-    if (visit.strand.hasUnpublishedWork()
-        && !(visit.monitor instanceof ReentrantLock)
-        && MonitorNames.has(visit.monitor, MonitorNames.VALUES | MonitorNames.SERVICES)) {
+    if (visit.strand.hasUnpublishedWork() && !visit.isMostlyLocal()) {
       return true; // A waiter that comes later would not see that work yet.
     }
     Door door = visit.door();

@@ -98,8 +98,8 @@ public final class NamedExplicitLocks {
   public static boolean await(Lock plain, Condition condition, PlainWait plainly)
       throws InterruptedException {
     Visit visit = visitTo(plain);
-    if (visit != null && !visit.isOnOwnStrand()) {
-      VisitLocks.giveUp(visit); // A snapshot sees no change, so it waits as a local thread does.
+    if (visit != null && !visit.publishes()) {
+      VisitLocks.giveUp(visit); // It is no writer, so it waits as a local thread does.
       visit.state = State.LOCAL;
     }
     if (visit == null) {

@@ -30,8 +30,7 @@ final class NamedWaits {
       Waiters.requireAbleToWait();
       visit.strand.usesSharedData();
       HeldMonitors.current().leave(HeldMonitors.current().requireInherited(visit.monitor));
-    } else if (!visit
-        .isOnOwnStrand()) { // Nothing that it can see will change, so it waits as a local one.
+    } else if (!visit.publishes()) { // It is no writer, so it waits as a local thread does.
       VisitLocks.giveUp(visit);
     }
     visit.strand.beforeNextUse(null); // The list of waiters is not the program's data.
@@ -156,7 +155,7 @@ final class NamedWaits {
     } else if (!visit.hasLocks() && FarWaiters.mustBeWoken(visit)) {
       visit.strand.usesSharedData();
     }
-    if (visit.hasLocks()) {
+    if (visit.hasLocks() && visit.publishes()) {
       visit.strand.beforeNextUse(null);
       try {
         visit.locks.forEach(lock -> HeapLock.monitorOf(lock).signal());

@@ -2,9 +2,11 @@ package io.oneheap.runtime.monitors;
 
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.MonitorNames;
 import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,12 @@ final class Visit {
 
   /** The shared locks that it has taken: one for each name, or none. */
   List<Handle> locks = List.of();
+
+  /** The mode of those. Nodes that only read shared data there need not keep each other out. */
+  Mode mode = Mode.WRITE;
+
+  /** The strand's count of writes as it took them. */
+  long writesBefore;
 
   /** Holds those: the thread's own strand, or a second one where that may take no lock. */
   Strand holder;
@@ -88,6 +96,17 @@ final class Visit {
 
   boolean isOfValue() {
     return MonitorNames.isNamedByContent(monitor);
+  }
+
+  /** Tells whether it is at a static's monitor or an explicit lock. Most guard local state. */
+  boolean isMostlyLocal() {
+    return monitor instanceof ReentrantLock
+        || !MonitorNames.has(monitor, MonitorNames.VALUES | MonitorNames.SERVICES);
+  }
+
+  /** Tells whether leaving its locks is to save the thread's writes. */
+  boolean publishes() {
+    return isOnOwnStrand() && mode == Mode.WRITE;
   }
 
   boolean hasLocks() {

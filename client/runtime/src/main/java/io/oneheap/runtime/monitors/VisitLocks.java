@@ -11,6 +11,7 @@ import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.SharedCode;
 import io.oneheap.runtime.shipping.DelegatedBodies;
 import java.lang.management.LockInfo;
 import java.lang.management.ManagementFactory;
@@ -34,16 +35,28 @@ final class VisitLocks {
 
   /** Returns false if the thread may go without them, and a stripe that has one is away. */
   static boolean takeEarly(Visit visit, boolean mayGoWithout) {
+    chooseMode(visit);
     return take(visit, lock -> mayGoWithout ? unlessAway(visit, lock) : patiently(visit, lock));
   }
 
   /** Takes them from inside the real monitor. */
   static void takeLate(Visit visit) {
+    chooseMode(visit);
     boolean mayBeInOtherLock =
         visit.hasLockedOrReadClock || HeldMonitors.current().count() > visit.monitors;
     Predicate<Handle> attempt =
         lock -> mayBeInOtherLock ? unlessDeadlocked(visit, lock) : patiently(visit, lock);
     visit.door().ask(visit, () -> take(visit, attempt));
+  }
+
+  private static void chooseMode(Visit visit) {
+    boolean onlyReads =
+        visit.isMostlyLocal()
+            && !visit.isGivenSharedData
+            && !Habit.of(visit).writes
+            && !SharedCode.mayWriteIn(visit.statement, visit.owner);
+    visit.mode = onlyReads ? Mode.READ : Mode.WRITE;
+    visit.writesBefore = visit.strand.work().writes();
   }
 
   /** Takes them from inside an explicit lock, unless the attempt gives up. */
@@ -99,7 +112,16 @@ final class VisitLocks {
   }
 
   private static boolean patiently(Visit visit, Handle lock) {
-    Shared.node().acquireMonitor(visit.holder, lock);
+    if (visit.mode == Mode.WRITE) {
+      Shared.node().acquireMonitor(visit.holder, lock);
+      return true;
+    }
+    visit.holder.takesProgramsLock();
+    try {
+      Shared.node().acquire(visit.holder, lock, Mode.READ);
+    } finally {
+      visit.holder.tookProgramsLock();
+    }
     return true;
   }
 
@@ -114,7 +136,7 @@ final class VisitLocks {
     Node node = Shared.node();
     long limitNanos = node.timeLimit().toNanos();
     TimedCalls.Work<Boolean, InterruptedException> attempt =
-        () -> node.acquire(visit.holder, lock, Mode.WRITE, limitNanos);
+        () -> node.acquire(visit.holder, lock, visit.mode, limitNanos);
     visit.holder.takesProgramsLock();
     try {
       while (!Boolean.TRUE.equals(TimedCalls.despiteInterrupts(attempt))) {
@@ -175,7 +197,10 @@ final class VisitLocks {
   }
 
   static void release(Visit visit) {
-    if (visit.isOnOwnStrand()) {
+    if (visit.mode == Mode.READ && visit.strand.work().writes() != visit.writesBefore) {
+      Habit.of(visit).writes = true;
+    }
+    if (visit.publishes()) {
       try {
         release(visit.locks);
       } finally {

@@ -57,6 +57,7 @@ public final class Services {
         if (!value.getClass().isHidden()
             && !value.getClass().isRecord()
             && Shared.handleOf(value) == null) {
+          SharedCode.meetFieldsOf(value);
           addFields(name, STATICS, value);
         }
       } catch (LinkageError e) {

@@ -9,6 +9,7 @@ import io.oneheap.junit.Pending;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
@@ -28,6 +29,8 @@ class StaticLocksIT extends TwoNodes {
   private static final Condition CHANGED = LOCK.newCondition();
   private static final Lock SECOND = new ReentrantLock();
   private static final Office SINGLETON = new Office();
+  private static final CountDownLatch IS_INSIDE = new CountDownLatch(1);
+  private static final CountDownLatch MAY_LEAVE = new CountDownLatch(1);
   private static Object notFinal = new Object();
 
   static final class Show {
@@ -157,6 +160,47 @@ class StaticLocksIT extends TwoNodes {
                 assertThat(Await.within(LIMIT, () -> step.get() == 3)).isTrue();
               });
         });
+  }
+
+  /** Alice stays until Bob has been inside too, so the outcome rests on no timing. */
+  @Test
+  void blocksThatOnlyReadSharedDataDoNotWaitForEachOther() {
+    Pending<Void> reading = alice.start(heap -> format(heap.root("formatted", Show::new)));
+    alice.run(heap -> IS_INSIDE.await());
+    bob.run(
+        heap -> {
+          MAY_LEAVE.countDown();
+          assertThat(format(heap.root("formatted", Show::new))).isEqualTo("0 sold");
+        });
+    alice.run(heap -> MAY_LEAVE.countDown());
+    reading.get();
+  }
+
+  private static synchronized String format(Show show) throws InterruptedException {
+    String text = show.sold + " sold";
+    IS_INSIDE.countDown();
+    MAY_LEAVE.await();
+    return text;
+  }
+
+  @Test
+  void aBlockThatWritesInItsOwnCodeTakesTheLockToWrite() {
+    Stream.of(alice, bob)
+        .map(node -> node.start(heap -> sellMany(heap.root("direct", Show::new))))
+        .toList()
+        .forEach(Pending::get);
+    assertThat(bob.<Integer>call(heap -> sellOne(heap.root("direct", Show::new))))
+        .isEqualTo(2 * SEATS);
+  }
+
+  private static void sellMany(Show show) {
+    for (int i = 0; i < SEATS; i++) {
+      sellOne(show);
+    }
+  }
+
+  private static synchronized int sellOne(Show show) {
+    return show.sold++;
   }
 
   @Test
