@@ -12,7 +12,6 @@ import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.SharedCode;
-import io.oneheap.runtime.shipping.DelegatedBodies;
 import java.lang.management.LockInfo;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;

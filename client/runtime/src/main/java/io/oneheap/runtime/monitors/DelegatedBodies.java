@@ -1,5 +1,7 @@
-package io.oneheap.runtime.shipping;
+package io.oneheap.runtime.monitors;
 
+import io.oneheap.runtime.spi.ExecutorThread;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,17 +10,24 @@ import org.jspecify.annotations.Nullable;
  * programs.
  */
 public final class DelegatedBodies {
+  private static volatile Supplier<@Nullable Runnable> suspending = () -> null;
+
   private DelegatedBodies() {}
+
+  /** Takes what suspends the thread's call in place, and returns what resumes that. */
+  public static void connect(Supplier<@Nullable Runnable> suspend) {
+    suspending = suspend;
+  }
 
   /**
    * Precedes taking such a lock. A call that this node is serving goes back to its caller. Returns
    * what to run after the release, or null if the thread is in no delegated method.
    */
-  public static @Nullable Runnable beforeName() {
-    ServedBody served = ServedBody.ofAnyCall();
+  static @Nullable Runnable beforeName() {
+    ExecutorThread.Guarded served = ExecutorThread.guarded();
     if (served != null) {
       throw served.trap("needs the lock of a service");
     }
-    return Delegation.suspendForName();
+    return suspending.get();
   }
 }
