@@ -130,12 +130,12 @@ final class Visit {
 
   /** Takes this out of its thread's visits. */
   void end(HeldMonitors held) {
-    if (held.visit == this) {
+    if (equals(held.visit)) {
       held.visit = outer;
       return;
     }
     for (Visit each = innermost(held); each != null; each = each.outer) {
-      each.outer = each.outer == this ? outer : each.outer;
+      each.outer = equals(each.outer) ? outer : each.outer;
     }
   }
 
