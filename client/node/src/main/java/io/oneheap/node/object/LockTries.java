@@ -55,6 +55,16 @@ public final class LockTries {
     return lock.holders() < 0 || (lock.holders() > 0 && lock.isRecalledForWriter());
   }
 
+  /** Returns whether only readers use a recalled write grant, so that others could read too. */
+  public static boolean mayShare(Lock lock) {
+    return lock.granted() == Mode.WRITE
+        && lock.isRecalled()
+        && lock.holders() > 0
+        && lock.pins == 0
+        && lock.reservation == null
+        && !lock.isKept();
+  }
+
   /** Returns whether a writer is inside, or is about to be. */
   public static boolean isKeptByWriter(Lock lock) {
     Waiter next = lock.next();
