@@ -84,7 +84,7 @@ public sealed interface Message {
   /** Answers {@link AskDates}. The first answer to an offer's mirror has all that are kept. */
   record Dates(long view, List<StampDates.Sample> samples) implements Message {}
 
-  /** The mirror has forced the log, or the snapshot that it is being sent, up to here. */
+  /** The mirror has forced the log, or the snapshot that it is being sent, at least up to here. */
   record Progress(long view, long forced, boolean good) implements Message {}
 
   /** Asks a mirror how much of the log it has in memory. Only one in good standing answers. */

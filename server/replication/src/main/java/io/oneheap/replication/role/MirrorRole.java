@@ -1,7 +1,9 @@
 package io.oneheap.replication.role;
 
 import io.oneheap.protocol.MalformedException;
+import io.oneheap.replication.base.ReplicaContext;
 import io.oneheap.replication.base.StampDates;
+import io.oneheap.replication.base.Timing;
 import io.oneheap.replication.block.Block;
 import io.oneheap.replication.block.Point;
 import io.oneheap.replication.election.VotingRight;
@@ -20,6 +22,7 @@ import io.oneheap.replication.log.Log;
 import io.oneheap.replication.snapshot.SnapshotDraft;
 import io.oneheap.replication.storage.DiskTrust;
 import io.oneheap.replication.storage.ReplicaStorage;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * which cannot have been saved, and keeps the rest until a whole snapshot replaces it.
  */
 final class MirrorRole {
+  /** A burst of load that a mirror works off sooner is not worth a warning. */
+  private static final long WARNED_SPELL_NANOS = 5_000_000_000L;
+
   private enum Stage {
     OFFERED,
     ACCEPTED,
@@ -37,6 +43,7 @@ final class MirrorRole {
   private final ReplicaStorage storage;
   private final VotingRight votingRight;
   private final StampDates dates;
+  private final Timing timing;
   private final Log log;
   private final Link link;
   private final Offer offer;
@@ -44,15 +51,21 @@ final class MirrorRole {
   private @Nullable SnapshotDraft draft;
   private long snapshotBytes;
   private long startPosition;
+  private @Nullable Confirmations confirmations;
   private @Nullable Progress told;
   private long askedDatesNanos;
   private boolean hasDates;
 
   MirrorRole(
-      ReplicaStorage storage, VotingRight votingRight, StampDates dates, Link link, Offer offer) {
+      ReplicaContext context,
+      ReplicaStorage storage,
+      VotingRight votingRight,
+      Link link,
+      Offer offer) {
     this.storage = storage;
     this.votingRight = votingRight;
-    this.dates = dates;
+    this.dates = context.dates();
+    this.timing = context.timing();
     this.log = storage.log();
     this.link = link;
     this.offer = offer;
@@ -72,6 +85,24 @@ final class MirrorRole {
       return snapshotBytes;
     }
     return stage == Stage.LOG && log.forced() < offer.end() ? offer.end() - startPosition : 0;
+  }
+
+  /** Says for an operator that this mirror applies the log too slowly, if that has lasted. */
+  Optional<String> lagWarning() {
+    if (!votingRight.isGood() || storage.backlog().spellNanos() < WARNED_SPELL_NANOS) {
+      return Optional.empty();
+    }
+    String harm;
+    if (!storage.couldApplyAllSoon()) {
+      long seconds = Math.round(storage.backlog().nanosUntil(log.end()) / 1e9);
+      harm = "it would need about " + seconds + " s to take over";
+    } else if (confirmations != null && confirmations.hasSlowedSaves()) {
+      harm = "saves may wait for it";
+    } else {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "This mirror applies the log too slowly, so " + harm + ". Give it more processor time.");
   }
 
   void received(Message message) {
@@ -126,6 +157,7 @@ final class MirrorRole {
       stage = Stage.LOG;
       startPosition = point.position();
       log.truncate(point);
+      confirmations = new Confirmations(storage, timing, startPosition, offer.end());
     } else {
       throw new MalformedException("it started from a point that is not in this log");
     }
@@ -137,12 +169,13 @@ final class MirrorRole {
       return;
     }
     Block block = Block.decode(frame, log.end());
-    if (stage != Stage.LOG
+    if (confirmations == null
         || !block.continues(log.history().end())
         || block.view() > offer.view()) {
       throw new MalformedException("a block does not continue the log");
     }
     log.append(block);
+    confirmations.received(block.end());
     storage.noteSaved(block.saved());
   }
 
@@ -156,11 +189,11 @@ final class MirrorRole {
       stage = Stage.ACCEPTED;
       link.send(new Follow(offer.view(), log.history().list()));
     }
-    if (stage == Stage.LOG) {
+    if (confirmations != null) {
       if (!votingRight.isGood() || storage.identity().trust() != DiskTrust.WHOLE) {
         earnStanding();
       }
-      tell(log.forced());
+      tell(confirmations.advance());
     }
   }
 

@@ -164,7 +164,11 @@ final class MirrorStream {
   }
 
   private boolean isLate() {
-    return sent() > forced && context.timing().since(progressNanos) >= LATE_NANOS;
+    return hasOwedAnswerFor(LATE_NANOS);
+  }
+
+  boolean hasOwedAnswerFor(long nanos) {
+    return sent() > forced && context.timing().since(progressNanos) >= nanos;
   }
 
   /** What gathers stays well within the window, beyond which a mirror is out of step. */
@@ -180,9 +184,9 @@ final class MirrorStream {
 
   /**
    * Only the {@code first} stream asks about an awaited position. It sends each block at once, as
-   * does the heir's.
+   * does the heir's. It sends the log only up to {@code limit}.
    */
-  void send(MirrorStream first, boolean isHeir, long awaitedHeld) {
+  void send(MirrorStream first, boolean isHeir, long awaitedHeld, long limit) {
     sendDates();
     if (isFollowed() && needsFrom() < storage.log().start()) {
       link.drop("the log that it needs is gone");
@@ -194,7 +198,7 @@ final class MirrorStream {
     sentNanos = timing.nowNanos();
     List<byte[]> blocks = new ArrayList<>();
     while (link.isUp() && sent() - forced < context.settings().windowBytes()) {
-      Block block = next();
+      Block block = next(limit);
       if (block == null) {
         break;
       }
@@ -230,12 +234,14 @@ final class MirrorStream {
     return snapshot != null ? snapshot.doneBytes() : reader != null ? reader.position() : 0;
   }
 
-  private @Nullable Block next() {
+  private @Nullable Block next(long limit) {
     if (snapshot != null) {
       double seconds = context.timing().since(startNanos) / 1e9;
       boolean due = snapshot.doneBytes() <= seconds * context.settings().snapshotBytesPerSecond();
       return due ? snapshot.poll() : null;
     }
-    return reader == null ? null : storage.log().poll(reader, storage.log().end());
+    return reader == null || reader.position() >= limit
+        ? null
+        : storage.log().poll(reader, storage.log().end());
   }
 }

@@ -296,6 +296,9 @@ public final class Roles implements Link.Handler {
     List<Link> links = peers.up();
     List<String> troubles = new ArrayList<>(context.warnings().recent());
     trigger.awaited(state(links).report(), links).ifPresent(troubles::add);
+    if (mirror != null) {
+      mirror.lagWarning().ifPresent(troubles::add);
+    }
     return new ReplicaStatus(
         phase(),
         identity.heap(),
@@ -330,7 +333,9 @@ public final class Roles implements Link.Handler {
       goodPeers += link.report().good() ? 1 : 0;
     }
     boolean fit =
-        storage.isLoaded() && storage.log().stalledNanos() < context.timing().patienceNanos();
+        storage.isLoaded()
+            && storage.couldApplyAllSoon()
+            && storage.log().stalledNanos() < context.timing().patienceNanos();
     SelfReport report =
         new SelfReport(
             identity.heap(),
@@ -410,7 +415,7 @@ public final class Roles implements Link.Handler {
       resign("it had a new offer");
       slowActive.forget();
       handBack.forget();
-      mirror = new MirrorRole(storage, votingRight, context.dates(), link, offer);
+      mirror = new MirrorRole(context, storage, votingRight, link, offer);
       LOG.info("{} follows {} in view {}", context.address(), link.address(), offer.view());
     }
   }

@@ -26,7 +26,7 @@ final class Switchover {
 
   void advance() {
     if (!invited) {
-      successor.send(successor, true, 0);
+      successor.send(successor, true, 0, logEnd);
       invited = successor.sent() >= logEnd;
       if (invited) {
         successor.link().send(invite);

@@ -62,6 +62,10 @@ public final class Applier {
     return !needsSnapshot() && reader.position() >= position;
   }
 
+  long readPosition() {
+    return reader.position();
+  }
+
   /** Returns whether the last pass ran out of time, rather than of blocks. */
   public boolean isBehind() {
     return behind;

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * only what is both saved and forced here is applied.
  */
 public final class ReplicaStorage {
+  /** A server that needs longer to apply its log is not ready to take over. */
+  public static final long READY_NANOS = 1_000_000_000;
+
   private static final long UPKEEP_NANOS = 1_000_000_000;
 
   /** On a slow disk, notes of the log's extent come less often, and so take a tenth of its time. */
@@ -34,6 +37,7 @@ public final class ReplicaStorage {
   private final Snapshots snapshots;
   private final ReplayCost replayCost;
   private final Applier applier;
+  private final Backlog backlog = new Backlog();
   private final Holds holds;
   private final LogClaims claims;
   private final ReplicaContext context;
@@ -104,6 +108,15 @@ public final class ReplicaStorage {
 
   public Applier applier() {
     return applier;
+  }
+
+  public Backlog backlog() {
+    return backlog;
+  }
+
+  /** Returns whether all of its log would be applied within {@link #READY_NANOS}. */
+  public boolean couldApplyAllSoon() {
+    return backlog.nanosUntil(log.end()) <= READY_NANOS;
   }
 
   public LogClaims claims() {
@@ -291,7 +304,13 @@ public final class ReplicaStorage {
       checkpoint.abandon();
       checkpoint = null;
     }
-    applier.applyUpTo(Math.min(saved, log.forced()), holds.first());
+    long limit = Math.min(saved, log.forced());
+    boolean isReplaying = !applier.needsSnapshot();
+    long from = applier.readPosition();
+    applier.applyUpTo(limit, holds.first());
+    long to = applier.readPosition();
+    boolean leftSome = isReplaying && to < limit && applier.applied().position() < holds.first();
+    backlog.passed(context.timing().clockNanos(), from, to, leftSome);
   }
 
   /** Starts the disk's next writes. */

@@ -31,6 +31,9 @@ final class ToyServer {
   final Address address;
   final FakeDisk disk;
 
+  /** How long it takes to apply one record. */
+  long recordNanos;
+
   private final ToyStripe stripe;
   private final World world;
   private @Nullable Life life;
@@ -102,7 +105,9 @@ final class ToyServer {
     stripe.network.listen(process, address, new Door(replica));
     process.afterEachPass(
         () -> {
+          int applied = machine.count();
           replica.flush();
+          process.spend(recordNanos * Math.max(0, machine.count() - applied));
           if (replica.isActive()) {
             machine.checkHeld(replica);
           }

@@ -34,6 +34,7 @@ public final class FakeProcess implements Executor {
   private long missedNanos;
   private boolean passQueued;
   private long starvedPeriodNanos;
+  private long busyUntilNanos;
 
   /** Starts a process whose clock runs fast or slow by up to {@code maxDrift}, such as 0.01. */
   public FakeProcess(World world, String host, double maxDrift) {
@@ -114,6 +115,11 @@ public final class FakeProcess implements Executor {
     starvedPeriodNanos = periodNanos;
   }
 
+  /** Has the present pass take so much longer, which delays the next. */
+  public void spend(long nanos) {
+    busyUntilNanos = Math.max(busyUntilNanos, world.nowNanos()) + nanos;
+  }
+
   /** Ends the process, if it is alive. */
   public void die(Death death) {
     if (alive) {
@@ -142,6 +148,10 @@ public final class FakeProcess implements Executor {
   private void pass() {
     passQueued = false;
     if (paused) {
+      return;
+    } else if (busyUntilNanos > world.nowNanos()) {
+      passQueued = true;
+      world.after(busyUntilNanos - world.nowNanos(), this::pass);
       return;
     }
     for (int waiting = inbox.size(); waiting > 0 && alive; waiting--) {

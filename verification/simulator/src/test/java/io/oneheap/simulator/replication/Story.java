@@ -26,13 +26,19 @@ abstract class Story {
           1 << 20);
 
   final World world = new World(1);
-  final ToyStripe stripe = new ToyStripe(world, 3, SETTINGS, 40);
-  final FakeNetwork network = stripe.network;
+  final ToyStripe stripe;
+  final FakeNetwork network;
   final ToyServer a;
   final ToyServer b;
   final ToyServer c;
 
   Story() {
+    this(SETTINGS);
+  }
+
+  Story(ReplicaSettings settings) {
+    stripe = new ToyStripe(world, 3, settings, 40);
+    network = stripe.network;
     stripe.servers.forEach(ToyServer::start);
     awaitHealth();
     a = active();
