@@ -31,6 +31,7 @@ import io.oneheap.store.memory.Cells;
 import io.oneheap.store.memory.CommonLocks;
 import io.oneheap.store.memory.SlabWipe;
 import io.oneheap.store.memory.Slabs;
+import io.oneheap.store.memory.StoreWork;
 import io.oneheap.store.memory.StoredVersion;
 import io.oneheap.store.past.Past;
 import io.oneheap.store.snapshot.Fate;
@@ -127,6 +128,10 @@ public final class ObjectStore {
   /** Reports the map of each entry that a batch adds, changes or removes. Null ends that. */
   public void listenToEntries(@Nullable LongConsumer listener) {
     maps.listener = listener;
+  }
+
+  public StoreWork work() {
+    return slabs.work;
   }
 
   public Past past() {
@@ -247,6 +252,7 @@ public final class ObjectStore {
       long id = cell.id();
       long previous = cell.stamp();
       changed.add(id);
+      slabs.work.changed(id, cell.size(), cell.size());
       previousStamps.add(previous);
       marking.keep(id);
       if (maps.listener != null) {
@@ -277,7 +283,8 @@ public final class ObjectStore {
       verdict.setDoubt(old, false);
     }
     LongList mapsBefore = mapsOf(id, old);
-    slotOffsets.follow(id, rewrite.steadyRuns());
+    slotOffsets.follow(id, rewrite.keptSlots());
+    int oldSize = old == null ? 0 : old.size();
     Cell now = null;
     if (old != null && rewrite.vanishes()) {
       cells.remove(old);
@@ -290,6 +297,7 @@ public final class ObjectStore {
         marking.added(now);
       }
     }
+    slabs.work.changed(id, oldSize, now == null ? 0 : now.size());
     LongList mapsAfter = mapsOf(id, now);
     past.entriesChanged(id, mapsBefore, mapsAfter);
     maps.update(id, mapsBefore, mapsAfter);
@@ -304,6 +312,7 @@ public final class ObjectStore {
     snapshot.preserve(cell);
     maps.update(id, mapsOf(id, cell), LongList.of());
     slotOffsets.forget(id);
+    slabs.work.removed(id, cell.size());
     cells.remove(cell);
   }
 
@@ -522,6 +531,7 @@ public final class ObjectStore {
     maps.update(id, LongList.of(), mapsOf(id, cell));
     marking.added(cell);
     verdict.restore(cell, fate);
+    slabs.work.loaded(id, cell.size());
   }
 
   /** Forgets every object, and abandons any snapshot. The memory is kept for reuse. */
@@ -530,6 +540,7 @@ public final class ObjectStore {
     cells.clear();
     maps.clear();
     slotOffsets.clear();
+    slabs.work.clear();
     verdict.clear();
     marking.clear();
     past.clear();

@@ -43,11 +43,12 @@ class NaiveTwinTest {
     new Shape(200, 12, 40, 2000),
     new Shape(3, 1500, 3, 2000),
     new Shape(150, 4, 40_000, 600),
-    new Shape(6, 4, 300_000, 200)
+    new Shape(6, 4, 300_000, 200),
+    new Shape(2, 5000, 600, 600)
   };
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 15));
+    return IntStream.range(0, Integer.getInteger("seeds", 18));
   }
 
   @ParameterizedTest

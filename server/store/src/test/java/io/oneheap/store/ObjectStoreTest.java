@@ -17,6 +17,7 @@ import io.oneheap.protocol.Refusal;
 import io.oneheap.store.ObjectStore.Outcome;
 import io.oneheap.store.batch.Room;
 import io.oneheap.store.batch.SlotOffsets;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -89,6 +90,25 @@ class ObjectStoreTest {
       apply(new TestBatch().on(A).set(slot, slots[slot]));
       assertThat(bytes(store.read(A).body())).as("slot %d", slot).isEqualTo(bytes(values(slots)));
     }
+  }
+
+  @Test
+  void aLongDequeThatRotatesIsMovedOnceEachTimeAndNotSearched() {
+    List<Object> sales = new ArrayList<>(Collections.nCopies(50_000, "A ticket to Foxglove"));
+    apply(new TestBatch().on(A).create(1, values(sales.toArray())));
+    apply(new TestBatch().on(A).set(1, sales.get(1)));
+
+    store.work().beginRecord(0);
+    for (int i = 0; i < 200; i++) {
+      sales.remove(0);
+      sales.add("Sale " + i);
+      apply(new TestBatch().on(A).splice(0, 1, 0).set(sales.size() - 1, "Sale " + i));
+    }
+    store.work().endRecord();
+
+    assertThat(bytes(store.read(A).body())).isEqualTo(bytes(values(sales.toArray())));
+    assertThat(store.work().expectedBytes(LongList.of(A)) / (double) store.bodyBytes(A))
+        .isBetween(0.9, 1.1);
   }
 
   @Test

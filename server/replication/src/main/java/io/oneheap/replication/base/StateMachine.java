@@ -16,6 +16,14 @@ public interface StateMachine {
   /** Shows the records that are applied next, as a hint. It must change and consume nothing. */
   default void foresee(List<Input> records) {}
 
+  /**
+   * Returns what the records so far have cost beyond their size, as the bytes of log that would
+   * cost as much. It never falls, and may lag behind {@link #apply}.
+   */
+  default long extraWorkBytes() {
+    return 0;
+  }
+
   /** Returns a number that never falls as records are applied, and is the same on every server. */
   long stamp();
 

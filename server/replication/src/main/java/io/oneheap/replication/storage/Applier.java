@@ -30,6 +30,7 @@ public final class Applier {
   private RecordReader records;
   private BlockReader reader;
   private Point applied = Point.ORIGIN;
+  private long extraWorkBytes;
   private boolean behind;
   private boolean hasCaughtUp;
 
@@ -46,6 +47,7 @@ public final class Applier {
     this.passBytes = Math.min(BLOCKS_PER_PASS * settings.blockBytes(), MAX_PASS_BYTES);
     this.records = new RecordReader(machine::foresee, this::apply);
     this.reader = log.reader(0);
+    this.extraWorkBytes = machine.extraWorkBytes();
   }
 
   /** Returns the point that the state is as of. It is never within a record. */
@@ -96,6 +98,7 @@ public final class Applier {
     if (needsSnapshot()) {
       restore();
     }
+    countExtraWork(); // The state machine may have done some since the last pass.
     long passEnd = reader.position() + passBytes;
     while (!needsSnapshot() && reader.position() < passEnd) {
       Block block = applied.position() < stop ? log.poll(reader, limit) : null;
@@ -104,11 +107,20 @@ public final class Applier {
         return;
       }
       records.read(block);
+      passEnd -= countExtraWork();
       if (block.kind() != Block.PART) {
         applied = new Point(block.view(), block.end());
       }
     }
     behind = !needsSnapshot();
+  }
+
+  /** Returns the extra work since the last call. */
+  private long countExtraWork() {
+    long bytes = machine.extraWorkBytes() - extraWorkBytes;
+    extraWorkBytes += bytes;
+    cost.worked(bytes);
+    return bytes;
   }
 
   private void apply(long position, Input record) {

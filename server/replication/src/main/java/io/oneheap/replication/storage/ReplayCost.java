@@ -30,6 +30,11 @@ final class ReplayCost {
     total += RECORD_COST + (long) recordBytes;
   }
 
+  /** Counts work that the records' sizes do not show. */
+  void worked(long extraBytes) {
+    total += extraBytes;
+  }
+
   void snapshotLoaded() {
     atLatest = total;
   }

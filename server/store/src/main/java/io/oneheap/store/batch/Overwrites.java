@@ -73,12 +73,12 @@ public final class Overwrites {
       int first = sets.slot(set);
       int start = fresh.size();
       int count = 0;
-      // A range stops where an offset may be remembered, or a slot could move within it unnoticed.
-      int most = SlotOffsets.STRIDE - first % SlotOffsets.STRIDE;
+      int offset = slots.offsetOf(first);
+      // A range stops where an offset is remembered, or a slot could move within it unnoticed.
+      int most = slots.slotsUntilMark(first);
       for (; set < end && count < most && sets.slot(set) == first + count; set++, count++) {
         addValue(sets.value(set, changes), slots.width());
       }
-      int offset = slots.offsetOf(first);
       int oldBytes = slots.offsetOf(first + count) - offset;
       int newBytes = fresh.size() - start;
       if (slots.width() == Body.VALUES && refers(cell, offset, oldBytes)) {

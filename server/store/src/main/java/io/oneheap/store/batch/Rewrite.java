@@ -51,8 +51,8 @@ public final class Rewrite {
   /** For each run: the fresh bytes before it, its old offset and its bytes. */
   private final IntArrayList runs = new IntArrayList();
 
-  /** For each run whose slots keep their numbers: its first, its end, and how far it moves. */
-  private final IntArrayList steadyRuns = new IntArrayList();
+  /** For each run of a long body: its first old slot, its end, and how its slots and bytes move. */
+  private final IntArrayList keptSlots = new IntArrayList();
 
   private int keptBytes;
 
@@ -90,10 +90,11 @@ public final class Rewrite {
   private void keep(SlotFinder slots, int from, int count, int newSlot) {
     int offset = slots.offsetOf(from);
     int bytes = slots.offsetOf(from + count) - offset;
-    if (from == newSlot && length >= SlotOffsets.STRIDE) {
-      steadyRuns.add(from);
-      steadyRuns.add(from + count);
-      steadyRuns.add(size() - offset);
+    if (SlotOffsets.isLong(length)) {
+      keptSlots.add(from);
+      keptSlots.add(from + count);
+      keptSlots.add(newSlot - from);
+      keptSlots.add(size() - offset);
     }
     runs.add(freshBytes());
     runs.add(offset);
@@ -163,8 +164,7 @@ public final class Rewrite {
 
   /** Returns about how much Java heap its contents take. */
   long javaBytes() {
-    return written.size()
-        + (long) Integer.BYTES * (blanks.size() + runs.size() + steadyRuns.size());
+    return written.size() + (long) Integer.BYTES * (blanks.size() + runs.size() + keptSlots.size());
   }
 
   private IntList keptRuns() {
@@ -179,8 +179,8 @@ public final class Rewrite {
     return length == 0 && Ids.isBucket(id);
   }
 
-  public IntList steadyRuns() {
-    return restsOnScratch() ? IntList.of() : steadyRuns;
+  public IntList keptSlots() {
+    return restsOnScratch() ? IntList.of() : keptSlots;
   }
 
   int bodyGrowthBytes() {
@@ -231,40 +231,46 @@ public final class Rewrite {
   }
 
   /**
-   * Stores the new body. A run that keeps its offset is not copied, and what comes before it is
-   * written at once, since every run still to be read lies beyond.
+   * Stores the new body. The runs move within the cell, and one that keeps its offset stays.
    *
    * @param old where the object lies now, which may not be where it lay when this was worked out
-   * @param tail a buffer for the part of the body that is written anew
    */
-  public Cell writeOver(@Nullable Cell old, Cells cells, Output tail) {
+  public Cell writeOver(@Nullable Cell old, Cells cells, Output buffer) {
     if (old == null || restsOnScratch()) {
       Cell cell = old == null ? cells.add(id, size()) : cells.resize(old, size(), 0);
-      writeAll(cell::write, tail);
+      writeAll(cell::write, buffer);
       return cell;
     }
+    boolean grows = size() > oldSize;
+    Cell cell = grows ? cells.resize(old, size(), oldSize) : old;
+    moveRuns(cell);
     Output fresh = withBlanks();
-    int settled = 0;
     int freshTaken = 0;
-    tail.clear();
+    int kept = 0;
     for (int i = 0; i < runs.size(); i += 3) {
-      tail.writeBytes(fresh.array(), freshTaken, runs.getInt(i) - freshTaken);
+      cell.write(freshTaken + kept, fresh.array(), freshTaken, runs.getInt(i) - freshTaken);
       freshTaken = runs.getInt(i);
-      int offset = runs.getInt(i + 1);
-      int bytes = runs.getInt(i + 2);
-      if (settled + tail.size() == offset) {
-        old.write(settled, tail.toInput());
-        tail.clear();
-        settled = offset + bytes;
-      } else {
-        old.copy(offset, bytes, tail);
+      kept += runs.getInt(i + 2);
+    }
+    cell.write(freshTaken + kept, fresh.array(), freshTaken, fresh.size() - freshTaken);
+    return grows ? cell : cells.resize(cell, size(), size());
+  }
+
+  /** Those that move down go in order, and then the others backwards. So none lands on another. */
+  private void moveRuns(Cell cell) {
+    int kept = 0;
+    for (int i = 0; i < runs.size(); i += 3) {
+      if (runs.getInt(i) + kept < runs.getInt(i + 1)) {
+        cell.move(runs.getInt(i + 1), runs.getInt(i + 2), runs.getInt(i) + kept);
+      }
+      kept += runs.getInt(i + 2);
+    }
+    for (int i = runs.size() - 3; i >= 0; i -= 3) {
+      kept -= runs.getInt(i + 2);
+      if (runs.getInt(i) + kept > runs.getInt(i + 1)) {
+        cell.move(runs.getInt(i + 1), runs.getInt(i + 2), runs.getInt(i) + kept);
       }
     }
-    tail.writeBytes(fresh.array(), freshTaken, fresh.size() - freshTaken);
-    Cell cell = cells.resize(old, size(), settled);
-    cell.write(settled, tail.toInput());
-    tail.clear();
-    return cell;
   }
 
   /** Writes the whole body to a place apart from its origin. */

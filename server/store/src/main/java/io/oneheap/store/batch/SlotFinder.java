@@ -8,7 +8,7 @@ import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
 import io.oneheap.store.memory.BodySource;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Finds where a body's slots start, in rising order, copying out only the parts it must read. */
@@ -20,7 +20,7 @@ final class SlotFinder {
   private final int width;
   private final int length;
   private final int headerBytes;
-  private @Nullable IntArrayList slotOffsets;
+  private @Nullable LongArrayList marks;
 
   /** The buffer has the body from this offset on. */
   private int windowOffset;
@@ -50,8 +50,8 @@ final class SlotFinder {
 
   /** Uses and extends the offsets that are known for this stored object, if it is long. */
   void use(SlotOffsets known, long id) {
-    if (width == Body.VALUES && length > 4 * STRIDE) {
-      slotOffsets = known.of(id);
+    if (width == Body.VALUES && SlotOffsets.isLong(length)) {
+      marks = known.of(id);
     }
   }
 
@@ -63,7 +63,7 @@ final class SlotFinder {
     if (width != Body.VALUES || wanted == 0) {
       return headerBytes + wanted * width;
     }
-    IntArrayList known = slotOffsets;
+    LongArrayList known = marks;
     if (known != null) {
       leapTowards(wanted, known);
     } else if (slot < 0) {
@@ -71,6 +71,16 @@ final class SlotFinder {
     }
     walkTo(wanted);
     return windowOffset + place;
+  }
+
+  /** Returns how many slots from the last that was found can change without moving a mark. */
+  int slotsUntilMark(int found) {
+    LongArrayList known = marks;
+    return known == null
+        ? STRIDE
+        : Math.min(
+            STRIDE,
+            SlotOffsets.slotOf(markAt(known, SlotOffsets.countBefore(known, found + 1))) - found);
   }
 
   /** Adds a slot to {@code out}. One past the end counts as null or zero. */
@@ -84,17 +94,33 @@ final class SlotFinder {
     }
   }
 
-  /** Goes to the last multiple of the stride before a slot, noting those that were not known. */
-  private void leapTowards(int wanted, IntArrayList known) {
-    int passed = Math.min(wanted / STRIDE, known.size());
-    if (passed * STRIDE > slot) {
-      int start = passed == 0 ? headerBytes : known.getInt(passed - 1);
-      startAt(passed * STRIDE, start, passed < known.size() ? known.getInt(passed) : body.size());
+  /** Goes to the last mark before a slot. Where marks are far apart, it first adds more. */
+  private void leapTowards(int wanted, LongArrayList known) {
+    int passed = SlotOffsets.countBefore(known, wanted + 1);
+    long from = markAt(known, passed - 1);
+    if (SlotOffsets.slotOf(from) <= slot) {
+      return;
     }
-    while (known.size() < wanted / STRIDE) {
-      walkTo((known.size() + 1) * STRIDE);
-      known.add(windowOffset + place);
+    long until = markAt(known, passed);
+    startAt(SlotOffsets.slotOf(from), SlotOffsets.offsetOf(from), SlotOffsets.offsetOf(until));
+    if (SlotOffsets.slotOf(until) - slot > 2 * STRIDE) {
+      LongArrayList found = new LongArrayList();
+      while (slot + STRIDE < SlotOffsets.slotOf(until)) {
+        walkTo(slot + STRIDE);
+        found.add(SlotOffsets.mark(slot, windowOffset + place));
+      }
+      known.addAll(passed, found);
+      slot = -1;
+      leapTowards(wanted, known);
     }
+  }
+
+  /** The body's start and its end count as marks, on either side of those that are known. */
+  private long markAt(LongArrayList known, int index) {
+    if (index < 0) {
+      return SlotOffsets.mark(0, headerBytes);
+    }
+    return index < known.size() ? known.getLong(index) : SlotOffsets.mark(length, body.size());
   }
 
   private void startAt(int first, int start, int end) {

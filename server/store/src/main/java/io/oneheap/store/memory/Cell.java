@@ -154,6 +154,11 @@ public final class Cell implements BodySource {
     region.write(start + HEADER_BYTES + at, bytes, from, count);
   }
 
+  /** Moves part of the body to another offset. The two may overlap. */
+  public void move(int from, int count, int to) {
+    region.move(start + HEADER_BYTES + from, count, start + HEADER_BYTES + to);
+  }
+
   /** Copies the header and the first {@code bodyBytes} of the body. */
   public void copyTo(Cell other, int bodyBytes) {
     region.copy(start, HEADER_BYTES + bodyBytes, other.region, other.start);

@@ -95,6 +95,7 @@ public final class Region {
   }
 
   public void read(long from, int count, Output to) {
+    pool.work.moved(count);
     int start = to.reserve(count);
     for (int done = 0; done < count; ) {
       long at = from + done;
@@ -105,6 +106,7 @@ public final class Region {
   }
 
   public void write(long to, byte[] bytes, int from, int count) {
+    pool.work.moved(count);
     for (int done = 0; done < count; ) {
       long at = to + done;
       int part = Math.min(count - done, leftInSlab(at));
@@ -113,8 +115,27 @@ public final class Region {
     }
   }
 
-  /** Copies to a range that does not overlap the source. */
+  /** Copies to a range that may overlap the source. Within one piece, the buffer sees to that. */
+  void move(long from, int count, long to) {
+    if (to < from) {
+      copy(from, count, this, to);
+      return;
+    }
+    for (int left = count; left > 0; ) {
+      int part = Math.min(left, Math.min(usedInSlab(from + left), usedInSlab(to + left)));
+      left -= part;
+      copy(from + left, part, this, to + left);
+    }
+  }
+
+  /** Returns how many of the bytes just before {@code end} lie in one slab. */
+  private static int usedInSlab(long end) {
+    return BYTES - leftInSlab(end - 1) + 1;
+  }
+
+  /** Copies from the first byte on. */
   void copy(long from, int count, Region target, long to) {
+    pool.work.moved(count);
     for (int done = 0; done < count; ) {
       long source = from + done;
       long at = to + done;

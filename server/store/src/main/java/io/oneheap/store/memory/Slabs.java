@@ -16,6 +16,8 @@ public final class Slabs {
 
   private static final byte[] ZEROS = new byte[BYTES];
 
+  public final StoreWork work = new StoreWork();
+
   /** Every region that borrows from here. Each lasts as long as its store. */
   final List<Region> regions = new ArrayList<>();
 

@@ -7,7 +7,6 @@ import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.log.Records.Decoded;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Decodes the batches that are applied next, so that their objects can be fetched all at once. */
 final class Lookahead {
@@ -48,15 +47,16 @@ final class Lookahead {
     }
   }
 
-  /** Returns the batch in a record, if it is the next that has been decoded. */
-  @Nullable Decoded take(Input record) {
+  /** Shows a record to a visitor. One that is the next to have been decoded is not read again. */
+  void show(Input record, Records.Visitor visitor) {
     if (next == count || decoded[next].record() != record) {
-      return null;
+      Records.read(record, visitor);
+      return;
     }
     Decoded batch = decoded[next++];
     if (next == count) {
       decoded = NONE;
     }
-    return batch;
+    batch.showTo(visitor);
   }
 }

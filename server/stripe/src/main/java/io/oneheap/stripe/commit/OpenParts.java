@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A part may stay open for as long as another stripe is down. So a batch is held back only
  * briefly, and then turned away, for its node to send again. One that waits for the recall of a
- * cover is treated in the same way.
+ * cover is treated in the same way. One that waits for its turn in the {@link WorkWindow} is never
+ * turned away for that.
  */
 final class OpenParts {
   /** No batch waits for longer, nor for a part that has been open for longer. */
@@ -47,14 +48,19 @@ final class OpenParts {
 
   /** What waits to be logged, until no open part changes any of {@code ids}. */
   private record Held(
-      LongSet ids, LongSupplier recall, int bytes, long sinceNanos, Logging logging) {}
+      LongSet ids,
+      WorkWindow.@Nullable Turn turn,
+      LongSupplier recall,
+      int bytes,
+      long sinceNanos,
+      Logging logging) {}
 
   private final Map<PartId, Open> open = new HashMap<>();
 
   /** The open parts' objects, and since when. */
   private final Long2LongMap objects = new Long2LongOpenHashMap();
 
-  /** By incarnation. The first of each queue meets an open part. */
+  /** By incarnation. The first of each queue has to wait. */
   private final Long2ObjectMap<ArrayDeque<Held>> held = new Long2ObjectLinkedOpenHashMap<>();
 
   private long nowNanos;
@@ -77,13 +83,21 @@ final class OpenParts {
    *
    * @param recall does {@link CoverCheck#recall} for it
    */
-  void inTurn(long incarnation, LongList ids, LongSupplier recall, int bytes, Logging logging) {
-    if (!holdsBack(incarnation, ids) && recall.getAsLong() == CoverCheck.CLEAR) {
+  void inTurn(
+      long incarnation,
+      LongList ids,
+      WorkWindow.@Nullable Turn turn,
+      LongSupplier recall,
+      int bytes,
+      Logging logging) {
+    if (!holdsBack(incarnation, ids)
+        && (turn == null || turn.hasComeFor(incarnation))
+        && recall.getAsLong() == CoverCheck.CLEAR) {
       logging.log(false);
       return;
     }
     ArrayDeque<Held> queue = held.computeIfAbsent(incarnation, first -> new ArrayDeque<>());
-    queue.add(new Held(new LongOpenHashSet(ids), recall, bytes, nowNanos, logging));
+    queue.add(new Held(new LongOpenHashSet(ids), turn, recall, bytes, nowNanos, logging));
     if (queue.size() == 1) {
       logDue(incarnation);
     }
@@ -163,7 +177,11 @@ final class OpenParts {
 
   /** Drops what is held back for a node whose expiry is logged. */
   void drop(long incarnation) {
-    held.remove(incarnation);
+    ArrayDeque<Held> queue = held.remove(incarnation);
+    WorkWindow.Turn turn = queue == null ? null : queue.getFirst().turn();
+    if (turn != null) {
+      turn.end(); // Only the first can have asked for one.
+    }
   }
 
   void logAllDue() {
@@ -175,10 +193,14 @@ final class OpenParts {
     }
   }
 
-  private void logDue(long incarnation) {
+  void logDue(long incarnation) {
     ArrayDeque<Held> queue = held.remove(incarnation);
     while (!queue.isEmpty()) {
       Held first = queue.getFirst();
+      if (first.turn() != null && !first.turn().hasComeFor(incarnation)) {
+        held.put(incarnation, queue);
+        return;
+      }
       long[] openSince =
           first.ids().longStream().filter(objects::containsKey).map(objects::get).toArray();
       long sinceNanos = LongStream.of(openSince).reduce(first.sinceNanos(), Math::min);

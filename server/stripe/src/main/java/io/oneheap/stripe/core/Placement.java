@@ -34,6 +34,17 @@ final class Placement {
     known.identify(id, settings.topology());
   }
 
+  /** Does {@link #identify} for a running server, if the id is new. */
+  void follow(long id) {
+    if (known.ownId() != id) {
+      try {
+        identify(id);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e.getMessage(), e);
+      }
+    }
+  }
+
   /**
    * Returns whether the settings lack some founding stripes, and no list has yet said where they
    * are.

@@ -17,6 +17,9 @@
  * <tr><td>All nodes' unsaved batches
  *     <td>64 MB, or a sixteenth of a Java heap under 1 GB
  *     <td>Frames of 64 KB or more wait, and their nodes count as alive
+ * <tr><td>Memory that logged changes to objects of 128 KB or more are expected to move
+ *     <td>32 MB, and one more batch
+ *     <td>Such batches wait unlogged, with all that their nodes send later, and nodes take turns
  * <tr><td>Nodes' frames of 1 MB or more that are arriving
  *     <td>A sixteenth of the direct memory, half as much again for the shorter ones, and one more
  *         frame
