@@ -6,8 +6,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import javax.security.auth.x500.X500Principal;
 
 /**
- * Adds a member and removes it again, and then dies. Its key is a string, or a library's class that is registered
- * as a value.
+ * Adds a member and removes it again, and then dies. Its key is a string, or a library's class that
+ * is registered as a value.
  */
 public class Members {
   public static void main(String[] args) {
