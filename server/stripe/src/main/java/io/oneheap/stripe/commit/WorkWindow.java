@@ -70,6 +70,10 @@ final class WorkWindow {
     return work.expectedBytes(ids) > 0;
   }
 
+  boolean hasWaiting() {
+    return !waiting.isEmpty();
+  }
+
   Turn newTurn(LongList ids) {
     return new Turn(ids);
   }

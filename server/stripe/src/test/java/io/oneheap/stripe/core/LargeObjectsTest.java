@@ -4,8 +4,12 @@ import static io.oneheap.stripe.core.Edits.edits;
 import static io.oneheap.stripe.core.Edits.id;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.ReadSet;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.stripe.memory.MemoryServer;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +79,22 @@ class LargeObjectsTest {
 
     assertThat(second.heard()).last().isEqualTo("saved 22");
     assertThat(stripe.status().contents().nodes()).isOne();
+  }
+
+  @Test
+  void aSpeculationDoesNotPassTheLastHoldersWaitingBatch() {
+    TestNode seller = sellerOf(1);
+    TestNode other = stripe.node();
+    seller.take(1, Mode.WRITE);
+    stripe.holdDisks();
+    sell(seller, 1, 100);
+    seller.giveBack(1, Mode.NONE);
+
+    ReadSet reads = new ReadSet(id(1), List.of());
+    other.say(server -> server.speculation(1, 0, reads, Premises.NONE, edits().create(2).build()));
+
+    stripe.releaseDisks();
+    other.hears("refused 1 ABORTED");
   }
 
   @Test
