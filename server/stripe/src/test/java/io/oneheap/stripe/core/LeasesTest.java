@@ -36,7 +36,9 @@ class LeasesTest {
     assertThat(a.renewals).isEmpty();
 
     stripe.releaseDisks();
-    assertThat(a.renewals).as("a bounded number, and the last").hasSize(13).endsWith(12L, 100L);
+    assertThat(a.renewals)
+        .as("a bounded number, and the last")
+        .containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L, 10L, 11L, 12L, 100L);
   }
 
   @Test

@@ -215,6 +215,21 @@ class SlowActiveTest extends Story {
   }
 
   @Test
+  void aNewPeakThatSlowsEveryDiskMovesNothing_butOneThatSlowsOnlyTheActivesDoes() {
+    offerBatches(20_000);
+    assertViewLasts(8 * SECOND);
+    offerBatches(30_000);
+    stripe.servers.forEach(server -> inflict(Fault.DISK, server));
+    assertViewLasts(20 * SECOND);
+
+    b.disk.setLatency(MILLISECOND / 10, MILLISECOND);
+    assertViewLasts(20 * SECOND);
+
+    c.disk.setLatency(MILLISECOND / 10, MILLISECOND);
+    assertThat(awaitSuccessorOf(a)).isLessThan(6 * SECOND);
+  }
+
+  @Test
   void anActiveThatOnlyItsSnapshotsSlowStaysAndFinishesThem() {
     stripe.maxAppendsPerTick = 20;
     a.disk.slowDuringSnapshots(50 * MILLISECOND);

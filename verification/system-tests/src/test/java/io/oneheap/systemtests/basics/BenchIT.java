@@ -2,7 +2,6 @@ package io.oneheap.systemtests.basics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
-import static org.junit.jupiter.api.Assumptions.assumingThat;
 
 import com.google.gson.JsonObject;
 import io.oneheap.systemtests.harness.Program;
@@ -10,6 +9,7 @@ import io.oneheap.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -52,15 +52,22 @@ class BenchIT {
 
   @Test
   void shopPassesItsAuditThoughANodeIsKilled() {
-    JsonObject result = bench("shop --seconds 6 --warm-up 0 --fault kill-node");
+    JsonObject classes = shopWithAKill(6);
+    // A slow machine may serve too few for the rare kinds, which are one request in a hundred.
+    if (served(classes) < 2_000 && !classes.keySet().containsAll(List.of("payment", "create"))) {
+      classes = shopWithAKill(30);
+    }
+    assertThat(classes.keySet()).contains("payment", "create");
+  }
+
+  private JsonObject shopWithAKill(int seconds) {
+    JsonObject result = bench("shop --seconds " + seconds + " --warm-up 0 --fault kill-node");
 
     assertThat(result.get("errors").getAsLong()).isZero();
     assertThat(result.get("seatsInCarts").getAsInt()).isPositive();
     JsonObject classes = result.getAsJsonObject("classes");
     assertThat(classes.keySet()).contains("change", "seat");
-    // A slow machine may serve too few for the rare kinds, which are one request in a hundred.
-    assumingThat(
-        served(classes) >= 2_000, () -> assertThat(classes.keySet()).contains("payment", "create"));
+    return classes;
   }
 
   @Test

@@ -251,17 +251,19 @@ class VirtualThreadsIT {
     runAll(QUEUE, thread -> () -> dawdle(desks[0].lock));
   }
 
-  /** Gives up once no thread has ended for 40 s, which is a hang on any machine. */
+  /** Gives up once no thread has ended for 40 s, which is a hang, or after 120 s, a collapse. */
   private static void runAll(int count, IntFunction<Callable<Integer>> task) throws Exception {
     ExecutorService threads =
         (ExecutorService) Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null);
     CompletionService<Integer> ends = new ExecutorCompletionService<>(threads);
     IntStream.range(0, count).mapToObj(task).toList().forEach(ends::submit);
+    long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(120);
     for (int left = count; left > 0; left--) {
-      Future<Integer> ended = ends.poll(40, TimeUnit.SECONDS);
+      long waitNanos = Math.min(TimeUnit.SECONDS.toNanos(40), endNanos - System.nanoTime());
+      Future<Integer> ended = ends.poll(waitNanos, TimeUnit.NANOSECONDS);
       if (ended == null) {
         threads.shutdownNow();
-        throw new CancellationException(left + " threads hang");
+        throw new CancellationException(left + " threads have not ended");
       }
       ended.get();
     }
