@@ -9,7 +9,7 @@ At 5a1543a9f, whose manual says that a move holds calls for 200 ms at most, the 
 **Cause.** Since [the fix for hot locks in a move](move-queues-hot-locks.md), `CallGate.admits` holds every offer during a lull. That includes offers for cold locks, and for the locks of stripes that the move does not touch.
 The lull waits for the slowest node: 2 s in its first try, and 2 s longer in each further one. [The decision](../decisions/waiting-for-a-place.md) lists that as a cost.
 
-**Fix.** No try begins or lasts while a node has been silent for 0.5 s, which is two renewals. So a pause that begins just before a try, or in it, holds calls for that long, once.
+**Fix.** No try begins or lasts while a node has been silent for 0.5 s, which is two renewals. So a pause that begins just before a try, or in it, holds calls for that long, once. [That limit grows](move-never-ends-among-pauses.md) as the move waits.
 
 **Cost.** That is still longer than the 0.2 s of 5a1543a9f. A node that answers, but whose own calls are slow to end, holds the others' as before.
 

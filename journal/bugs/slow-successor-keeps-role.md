@@ -8,6 +8,6 @@
 
 **Fix.** That rule no longer covers the disk. The mirrors write the same log, so their disks show at any load what theirs would do. The disk's delay must also be four times that of the active's answers, since a busy loop hears of its writes late.
 
-**Cost.** An active whose disk is slow only under a new peak now hands over, where it stayed. `anActiveThatIsSlowUnderMoreLoadThanItHasEverCarriedStays` demanded that it stay, and now leaves the disk out.
+**Cost.** An active whose disk is slow only under a new peak now hands over, where it stayed. `anActiveThatIsSlowUnderMoreLoadThanItHasEverCarriedStays` demanded that it stay, and now leaves the disk out. Another test has it stay while a mirror's disk is as slow.
 
 **Test.** `SlowActiveTest.aSuccessorWithASlowDiskHandsOverThoughItHasNeverCarriedTheLoad`.

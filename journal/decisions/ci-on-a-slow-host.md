@@ -11,8 +11,8 @@ Afterwards the host withheld about a quarter of the processor time that was aske
 | Job | Cause | How that is known | Change |
 |---|---|---|---|
 | `ChaosIT` | Its 176 threads starve the nodes' own on four cores. A hot account then passes on about once a second, and every thread must be served twice before each fault | Repeated. The median wait for that account was 17 s, and 21 s at 5a1543a9f on the same cores | The job has eight cores. Its limits, load and seed stay |
-| `BenchIT` | Six seconds served too few requests to hold a `create`, which is one in a hundred | From the message | Eight cores. The rare kinds are demanded once 2,000 requests were served |
-| `VirtualThreadsIT` | 10,000 threads had 40 s to end | Repeated. The test took 64 and 62 s, and 56 and 54 s at 5a1543a9f | It gives up once no thread has ended for 40 s |
+| `BenchIT` | Six seconds served too few requests to hold a `create`, which is one in a hundred | From the message | Eight cores. If under 2,000 requests were served and a rare kind is missing, a run of 30 s must have them |
+| `VirtualThreadsIT` | 10,000 threads had 40 s to end | Repeated. The test took 64 and 62 s, and 56 and 54 s at 5a1543a9f | It gives up once no thread has ended for 40 s, or after 120 s |
 | `LeaseIT` | A round that misses its case gets `PartlySavedException`, since the test's cues are calls into a library. It caught only `LeaseExpiredException` | Repeated, by forcing the miss | It takes that for "not saved" too, and still demands that nothing was |
 | `PrometheusIT` | Probably [a bug in the follower](../bugs/new-follower-quits-early.md) | From reading. Two runs on one crowded core passed | The follower is fixed |
 | `StripeCommandsIT` | Either it read the server's log before that was written, or the new server was starved and handed over, as it should | From the message, which was cut | It waits for the line. It lets the role move only for late answers, which is looser. `GrowthScenariosTest` demands that a removal moves nothing |

@@ -13,6 +13,7 @@ import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.faults.SimulatedOperator;
 import io.oneheap.simulator.world.World;
 import io.oneheap.stripe.settings.ServerSettings;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +102,25 @@ class CollapseTest {
 
     pause.heal();
     sim.await("the move", () -> sim.owners.of(Ids.of(1, 1)) == 2);
+  }
+
+  /** As in a large fleet, there is no moment at which every node runs. */
+  @ParameterizedTest
+  @ValueSource(ints = {800, 2000})
+  void aMoveAmongNodesThatPauseInTurn(int pauseMillis) {
+    begin(3, 2, 2, 20);
+    List<SimulatedNode> idle = List.of(sim.node("x"), sim.node("y"), sim.node("z"));
+    rush.start();
+    sim.world.runFor(3 * SECOND);
+
+    SimulatedOperator.move(sim, sim.stripes.get(1), Partitions.parse("1"), 2, Integer.MAX_VALUE);
+    for (int turn = 0; turn < 60 && sim.owners.of(Ids.of(1, 1)) != 2; turn++) {
+      var pause = sim.faults.pause(idle.get(turn % idle.size()));
+      sim.world.runFor(pauseMillis * MILLISECOND);
+      pause.heal();
+    }
+
+    assertThat(sim.owners.of(Ids.of(1, 1))).isEqualTo(2);
   }
 
   @Test

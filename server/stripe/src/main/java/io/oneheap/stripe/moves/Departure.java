@@ -167,8 +167,13 @@ final class Departure {
     }
   }
 
+  /**
+   * Among many nodes, some may always be in a short pause. So the limit grows as the move waits,
+   * though too slowly for one long pause to stay within it.
+   */
   private Optional<MemberNode> silentMember() {
-    return active.members().stream().filter(each -> each.silentNanos >= SILENT_NANOS).findFirst();
+    long limitNanos = SILENT_NANOS + (PATIENCE_NANOS - patienceNanos) / 4;
+    return active.members().stream().filter(each -> each.silentNanos >= limitNanos).findFirst();
   }
 
   private void losePatience(long elapsedNanos) {

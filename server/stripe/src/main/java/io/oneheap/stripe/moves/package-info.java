@@ -24,7 +24,7 @@
  * <tr><td>Lull
  *     <td>Each node ends its calls, and then its batches on the source. From level 4 it takes back
  *         the calls that have not begun. Reads and locks go on. No try begins or lasts while a node
- *         has been silent for 0.5 s
+ *         has been silent for 0.5 s, plus a quarter of the time that the move has waited
  *     <td>Shipped and delegated calls wait, and so does a section that could be shipped, unless its
  *         lock is on its node. Then those releases wait too, for 250 ms at most in the first try
  * <tr><td>Give

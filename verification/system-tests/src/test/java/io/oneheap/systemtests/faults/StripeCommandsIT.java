@@ -88,7 +88,8 @@ class StripeCommandsIT {
       // cores, and there the role must stay.
       assertThat(Await.within(PATIENCE, () -> moved.printed().contains(WAS_STARVED))).isTrue();
     }
-    assertThat(moved.printed().replace(WAS_STARVED, "")).doesNotContain("gave up the role of active");
+    assertThat(moved.printed().replace(WAS_STARVED, ""))
+        .doesNotContain("gave up the role of active");
 
     node.run(heap -> Cue.give("stop"));
     work.get();
