@@ -1,6 +1,7 @@
 package check;
 
-import static check.Kit.*;
+import static check.Kit.await;
+import static check.Kit.say;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.oneheap.Heap;
