@@ -90,7 +90,7 @@ class ManyStepsTest {
       assertThat(store.apply(batch.changes(), stamp, List.of(), Room.FREE))
           .isEqualTo(twin.apply(batch.changes(), stamp, false));
       ids.forEach(id -> assertThat(bytes(store.read(id).body())).isEqualTo(twin.get(id).body()));
-      assertThat(bytes(store.past().read(ID, stamp - 1).body())).isEqualTo(before);
+      assertThat(bytes(TestBatch.readAt(store, ID, stamp - 1).body())).isEqualTo(before);
     }
   }
 
@@ -108,7 +108,7 @@ class ManyStepsTest {
       }
       save(store, batch.changes(), stamp);
     }
-    assertThat(bytes(store.past().read(ID, 1).body())).isEqualTo(bytes(values(slots)));
+    assertThat(bytes(TestBatch.readAt(store, ID, 1).body())).isEqualTo(bytes(values(slots)));
   }
 
   private static void save(ObjectStore store, Input changes, long stamp) {

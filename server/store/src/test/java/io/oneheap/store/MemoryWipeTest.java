@@ -59,7 +59,7 @@ class MemoryWipeTest {
     assertThat(store.past().reachesBackTo(before - 1)).isFalse();
     if (batchesPerStep < 1_000) {
       assertThat(store.past().reachesBackTo(before)).isTrue();
-      assertThat(bytes(store.past().read(Ids.of(1, 0), before).body()))
+      assertThat(bytes(TestBatch.readAt(store, Ids.of(1, 0), before).body()))
           .isEqualTo(bytes(values(textBefore)));
     }
   }

@@ -11,6 +11,8 @@ import io.oneheap.protocol.Ref;
 import io.oneheap.store.batch.Room;
 import io.oneheap.store.batch.SlotOffsets;
 import io.oneheap.store.memory.StoredVersion;
+import io.oneheap.store.past.Allowance;
+import io.oneheap.store.past.EntryChanges;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -85,9 +87,13 @@ class NaiveTwinTest {
     boolean kept = twinAtMoment != null && store.past().reachesBackTo(moment);
     if (kept) {
       Stream.concat(twin.objects.keySet().stream(), twinAtMoment.objects.keySet().stream())
-          .forEach(id -> assertSame(store.past().read(id, moment), twinAtMoment.get(id)));
+          .forEach(id -> assertSame(TestBatch.readAt(store, id, moment), twinAtMoment.get(id)));
       for (long map = 1; map <= MAPS; map++) {
-        long gained = store.past().entryChanges(map, moment, id -> true).catchUp().gained();
+        EntryChanges changes = store.past().entryChanges(map, moment, id -> true);
+ while (!changes.catchUp(new Allowance(1))) {
+ // One note at a time.
+}
+ long gained = changes.gained();
         assertThat(store.entries(map) - gained).isEqualTo(twinAtMoment.entries(map).size());
       }
     }

@@ -5,6 +5,9 @@ import io.oneheap.protocol.Changes;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
+import io.oneheap.store.memory.StoredVersion;
+import io.oneheap.store.past.Allowance;
+import io.oneheap.store.past.Rewind;
 import java.util.Arrays;
 import java.util.List;
 
@@ -32,6 +35,16 @@ final class TestBatch {
 
   static byte[] bytes(Input in) {
     return new Output().writeBytes(in).toArray();
+  }
+
+  /** Reads an old version in the smallest slices. */
+  static StoredVersion readAt(ObjectStore store, long id, long moment) {
+    Rewind rewind = store.past().rewind(id);
+    Allowance work;
+    do {
+      work = new Allowance(1);
+    } while (!rewind.backTo(moment, work));
+    return rewind.version(moment, work);
   }
 
   TestBatch on(long id) {

@@ -14,7 +14,11 @@ public final class EntryChanges {
   private final long moment;
   private final LongPredicate counts;
   private final SortedIds shrunk = new SortedIds();
+  private UndoRing.Walk walk;
+
+  /** Where the ring ended when the walk began. */
   private long readUpTo;
+
   private long gained;
   private int shrunkCount;
 
@@ -23,13 +27,22 @@ public final class EntryChanges {
     this.key = key;
     this.moment = moment;
     this.counts = counts;
+    this.walk = ring.walk(key, 0);
+    this.readUpTo = ring.end();
   }
 
-  /** Takes in the latest changes. The other methods answer as of this call. */
-  public EntryChanges catchUp() {
-    ring.forEachSince(key, moment, readUpTo, this::count);
-    readUpTo = ring.end();
-    return this;
+  /** Takes in more changes. Once it returns true, the other methods answer as of this call. */
+  public boolean catchUp(Allowance work) {
+    while (true) {
+      for (Input note; (note = walk.next(moment, false, work)) != null; ) {
+        count(note);
+      }
+      if (!walk.isDone() || readUpTo == ring.end()) {
+        return walk.isDone();
+      }
+      walk = ring.walk(key, readUpTo);
+      readUpTo = ring.end();
+    }
   }
 
   private void count(Input note) {

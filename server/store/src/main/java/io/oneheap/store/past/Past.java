@@ -44,17 +44,19 @@ public final class Past {
     return ring.reachesBackTo(moment);
   }
 
-  /**
-   * Returns an object as it was at a stamp that this reaches. It has stamp 0 if it was not there.
-   */
-  public StoredVersion read(long id, long moment) {
+  /** Starts to take an object back from the present. */
+  public Rewind rewind(long id) {
+    return new Rewind(cells.find(id), ring.walk(id, 0), true);
+  }
+
+  /** Does the same for a caller that needs only the object's stamps. */
+  public Rewind rewindStamp(long id) {
+    return new Rewind(cells.find(id), ring.walk(id, 0), false);
+  }
+
+  /** Notes that an old version is read, for {@link #takeOldestRead}. */
+  public void noteReadAt(long moment) {
     oldestRead = Math.min(oldestRead, moment);
-    Rewind rewind = new Rewind(cells.find(id));
-    ring.forEachSince(id, moment, rewind::undo);
-    return rewind.stamp == 0 || rewind.stamp > moment
-        ? StoredVersion.absent()
-        : new StoredVersion(
-            rewind.stamp, rewind.type, rewind.hash, new Input(rewind.body, 0, rewind.size));
   }
 
   /**
@@ -120,7 +122,7 @@ public final class Past {
   /** Notes all of a bucket that is about to go. Its id may come into use again. */
   public void removing(Cell bucket) {
     begin(bucket);
-    replacing(bucket, 0, bucket.size(), Integer.MAX_VALUE);
+    replacing(bucket, 0, bucket.size(), Rewind.WHOLE_BODY);
     end(bucket);
   }
 
@@ -153,62 +155,5 @@ public final class Past {
   /** No id is negative, so a map's entries are noted apart from the map's own object. */
   private static long keyOfMap(long map) {
     return ~map;
-  }
-
-  /** A copy of an object, taken back one change at a time. */
-  private static final class Rewind {
-    private final Output moved = new Output(0);
-    byte[] body;
-    int size;
-    long stamp;
-    int type;
-    int hash;
-
-    Rewind(@Nullable Cell now) {
-      Output copy = new Output();
-      if (now == null) {
-        Body.writeHeader(copy, Body.VALUES, 0);
-      } else {
-        now.copy(0, now.size(), copy);
-        stamp = now.stamp();
-        type = now.type();
-        hash = now.hash();
-      }
-      body = copy.array();
-      size = copy.size();
-    }
-
-    void undo(Input change) {
-      stamp = change.readVar();
-      type = (int) change.readVar();
-      Input rest = null; // What has yet to follow, once a range has changed its size.
-      while (change.hasRemaining()) {
-        int offset = (int) change.readVar();
-        int newBytes = (int) change.readVar();
-        Input old = change.readSized();
-        if (rest == null && old.remaining() == newBytes) {
-          System.arraycopy(old.array(), old.position(), body, offset, newBytes);
-          continue;
-        } else if (rest == null) {
-          moved.restartIn(moved.array());
-          rest = moved.writeBytes(body, offset, size - offset).toInput();
-          size = offset;
-        }
-        append(rest, offset - size);
-        rest.skip(Math.min(newBytes, rest.remaining()));
-        append(old, old.remaining());
-      }
-      if (rest != null) {
-        append(rest, rest.remaining());
-      }
-    }
-
-    private void append(Input from, int bytes) {
-      if (size + bytes > body.length) {
-        body = Arrays.copyOf(body, size + bytes + size / 2);
-      }
-      System.arraycopy(from.array(), from.skip(bytes), body, size, bytes);
-      size += bytes;
-    }
   }
 }

@@ -8,7 +8,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest notes, each with a key and a stamp, in a bounded run of bytes that overwrites its
@@ -22,6 +22,12 @@ final class UndoRing {
   private static final int CHAINS = 1 << 16;
   private static final int MAX_HEADER_BYTES = 48;
   private static final int MIN_SLABS = 4;
+
+  /** Finding a note takes about as long as moving this many bytes. */
+  private static final int STEP_BYTES = 256;
+
+  /** And working through one of its bytes as long as moving this many. */
+  private static final int WORK_PER_NOTE_BYTE = 16;
 
   private final Region region;
   private final Output buffer = new Output();
@@ -127,25 +133,59 @@ final class UndoRing {
     end += bytes.size();
   }
 
-  /** Reports the key's notes that are later than a stamp, newest first. */
-  void forEachSince(long key, long stamp, Consumer<Input> action) {
-    forEachSince(key, stamp, 0, action);
+  /** Starts at the key's newest note, and ends where the ring had some {@link #end()}. */
+  Walk walk(long key, long from) {
+    return new Walk(key, from);
   }
 
-  /** Reports only those that were added once the ring had reached some {@link #end()}. */
-  void forEachSince(long key, long stamp, long from, Consumer<Input> action) {
-    for (long at = newest[chainOf(key)]; at >= Math.max(start, from); ) {
-      Input header = read(at, (int) Math.min(MAX_HEADER_BYTES, end - at));
-      long previous = at - header.readVar();
-      long found = header.readFixed();
-      long highestThen = header.readVar();
-      if (highestThen <= stamp) {
-        return;
-      } else if (found == key && highestThen - header.readVar() > stamp) {
-        int size = (int) header.readVar();
-        action.accept(read(at + header.position(), size));
+  /** Goes through a key's notes, newest first. Notes may be added between its steps. */
+  final class Walk {
+    private final long key;
+    private final long from;
+    private long at;
+    private boolean isDone;
+
+    private Walk(long key, long from) {
+      this.key = key;
+      this.from = from;
+      this.at = newest[chainOf(key)];
+    }
+
+    /** Returns whether the last step found that no note is left, and not that it was out of work. */
+    boolean isDone() {
+      return isDone;
+    }
+
+    /**
+     * Returns the next note that is later than a stamp, or null.
+     *
+     * @param isInOrder whether the key's stamps only rise. The walk can then go on to a lower stamp
+     */
+    @Nullable Input next(long stamp, boolean isInOrder, Allowance work) {
+      isDone = false;
+      while (at >= Math.max(start, from)) {
+        if (work.isSpent()) {
+          return null;
+        }
+        work.spend(STEP_BYTES);
+        long here = at;
+        Input header = read(here, (int) Math.min(MAX_HEADER_BYTES, end - here));
+        long previous = here - header.readVar();
+        boolean isOwn = header.readFixed() == key;
+        long highestThen = header.readVar();
+        boolean isLater = highestThen - header.readVar() > stamp;
+        if (highestThen <= stamp || (isOwn && isInOrder && !isLater)) {
+          break;
+        }
+        at = previous;
+        if (isOwn && isLater) {
+          int size = (int) header.readVar();
+          work.spend((long) WORK_PER_NOTE_BYTE * size);
+          return read(here + header.position(), size);
+        }
       }
-      at = previous;
+      isDone = true;
+      return null;
     }
   }
 

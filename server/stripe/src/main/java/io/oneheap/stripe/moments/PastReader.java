@@ -5,27 +5,42 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Want;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.memory.StoredVersion;
+import io.oneheap.store.past.Allowance;
 import io.oneheap.store.past.EntryChanges;
+import io.oneheap.store.past.Rewind;
 import io.oneheap.stripe.commit.BackClock;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.copies.CopyTracker;
 import io.oneheap.stripe.copies.NodeCopies;
 import io.oneheap.stripe.copies.PartWaits;
 import io.oneheap.stripe.member.NodeStream;
+import io.oneheap.stripe.pipeline.Pipeline;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers reads as of an earlier stamp, from an open snapshot's versions or the store's past. Every
  * server has that past, so the next active can answer for the same moments. It is the back's, and
  * the clock must have seen each stamp.
+ *
+ * <p>A request does little work in its own turn. What needs more joins the {@link LongReads}.
  */
 public final class PastReader {
+  private record Scan(
+      NodeCopies node,
+      long moment,
+      long stamp,
+      long request,
+      long map,
+      long afterBucket,
+      int limit) {}
+
   private final SavedState saved;
   private final BackClock clock;
   private final ObjectStore store;
@@ -33,6 +48,8 @@ public final class PastReader {
   private final PartWaits waits;
   private final OpenSnapshots snapshots;
   private final RecentWalks walks;
+  private final LongReads longReads;
+  private final Rewinds rewinds;
 
   private final LongPredicate isAboutToGo;
   private long oldestAsked = Long.MAX_VALUE;
@@ -44,7 +61,10 @@ public final class PastReader {
       CopyTracker copies,
       PartWaits waits,
       OpenSnapshots snapshots,
+      Pipeline pipeline,
       LongPredicate isAboutToGo) {
+    this.longReads = new LongReads(pipeline);
+    this.rewinds = new Rewinds(saved.store().past(), longReads);
     this.walks = new RecentWalks(saved, snapshots.maxBytes / 4);
     this.isAboutToGo = isAboutToGo;
 
@@ -62,16 +82,40 @@ public final class PastReader {
    * @param due a stamp at or above all that the moment must show
    */
   public void requireRecent(NodeStream stream, long moment, long stamp, long due, long[] ids) {
+    Allowance work = new Allowance(LongReads.SLICE_BYTES);
     if (stamp < due
-        && (ids.length == 0 || Arrays.stream(ids).anyMatch(id -> hasChanged(id, stamp, due)))) {
+        && (ids.length == 0
+            || Arrays.stream(ids).anyMatch(id -> mayHaveChanged(id, stamp, due, work)))) {
       stream.outbox.now().momentLost(moment);
     }
   }
 
-  private boolean hasChanged(long id, long after, long through) {
-    StoredVersion before = at(id, after);
-    StoredVersion later = at(id, through);
-    return before == null || later == null || before.stamp() != later.stamp();
+  /** The moment is too old already, so it is not worth more than one slice to show otherwise. */
+  private boolean mayHaveChanged(long id, long after, long through, Allowance work) {
+    if (isAsNow(id, after)) {
+      return false;
+    }
+    Rewind rewind = store.past().rewindStamp(id);
+    if (!isKept(through) || !rewind.backTo(through, work)) {
+      return true;
+    } else if (rewind.stampAt(through) != 0) {
+      return rewind.stampAt(through) > after;
+    } else if (snapshots.has(after)) {
+      return snapshots.kept.read(id, after).stamp() != 0;
+    }
+    return !isKept(after) || !rewind.backTo(after, work) || rewind.stampAt(after) != 0;
+  }
+
+  /** Does a slice of the long reads, before the streams' backlogs have their turn. */
+  public void endPass(Runnable backlogs) {
+    longReads.runSlice();
+    backlogs.run();
+    longReads.askForPass();
+  }
+
+  public void forget(NodeStream closed) {
+    snapshots.closeAll(closed);
+    rewinds.forget(closed);
   }
 
   public void openSnapshot(NodeStream stream, long moment) {
@@ -100,7 +144,8 @@ public final class PastReader {
       int limit) {
     NodeCopies node = copies.of(stream);
 
-    Runnable answer = () -> page(node, moment, stamp, request, map, afterBucket, limit);
+    Scan scan = new Scan(node, moment, stamp, request, map, afterBucket, limit);
+    Runnable answer = () -> page(scan, LongReads.TURN_BYTES);
     stream.submitAt(stamp, () -> waits.afterChangesTo(map, stamp, stream, answer));
   }
 
@@ -113,8 +158,27 @@ public final class PastReader {
     if (store.isGone(id)) {
       copies.answer(node, new Want(id, 0)); // No later moment will have it either.
     }
+    if (isAsNow(id, stamp)) {
+      send(node, moment, id, () -> store.read(id));
+    } else if (snapshots.has(stamp)) {
+      send(node, moment, id, () -> ifUsable(snapshots.kept.read(id, stamp)));
+    } else if (!isKept(stamp)) {
+      send(node, moment, id, () -> null);
+    } else {
+      StoredVersion version = rewindInTurn(id, stamp);
+      if (version == null) {
+        rewinds.add(id, new LongFetch(node, moment, stamp, id));
+      } else {
+        send(node, moment, id, () -> ifUsable(version));
+      }
+    }
+  }
+
+  /** The version is asked for last, since the store reads neighbours into the same buffer. */
+  private void send(
+      NodeCopies node, long moment, long id, Supplier<@Nullable StoredVersion> reading) {
     copies.sendNeighbours(node, id); // The node can use those that have not changed since.
-    StoredVersion version = at(id, stamp);
+    StoredVersion version = reading.get();
     if (version == null) {
       node.stream.outbox.now().momentLost(moment);
     } else {
@@ -127,44 +191,69 @@ public final class PastReader {
   }
 
   /** A bucket on the page may have had no entry of the map then; the node reads each to see. */
-  private void page(
-      NodeCopies node,
-      long moment,
-      long stamp,
-      long request,
-      long map,
-      long afterBucket,
-      int limit) {
+  private void page(Scan scan, long workBytes) {
+    long map = scan.map;
+    long afterBucket = scan.afterBucket;
+    int limit = scan.limit;
     LongSortedSet candidates = new LongRBTreeSet();
     long entries;
-    if (isKept(stamp)) {
-      EntryChanges changes = walks.changesSince(map, stamp);
+    if (isKept(scan.stamp)) {
+      EntryChanges changes = walks.changesSince(map, scan.stamp, new Allowance(workBytes));
+      if (changes == null) {
+        pageLater(scan);
+        return;
+      }
       entries = store.entries(map) - changes.gained();
       Arrays.stream(changes.shrunkBuckets(afterBucket, limit + 1)).forEach(candidates::add);
-    } else if (snapshots.has(stamp)) {
-      entries = limit == 0 ? snapshots.entries(map, stamp) : 0; // Counting reads many buckets.
-      snapshots.changedBuckets(map, stamp, afterBucket).limit(limit + 1L).forEach(candidates::add);
+    } else if (snapshots.has(scan.stamp)) {
+      KeptVersions kept = snapshots.kept;
+      entries = limit == 0 ? kept.entries(map, scan.stamp) : 0; // Counting reads many buckets.
+      kept.changedBuckets(map, scan.stamp, afterBucket).limit(limit + 1L).forEach(candidates::add);
     } else {
-      node.stream.outbox.now().momentLost(moment);
+      scan.node.stream.outbox.now().momentLost(scan.moment);
       return;
     }
     Arrays.stream(store.buckets(map, afterBucket, limit + 1)).forEach(candidates::add);
     long[] buckets =
         candidates.longStream().filter(id -> id > afterBucket).limit(limit + 1L).toArray();
-    copies.pages.page(node, request, entries, buckets, limit);
+    copies.pages.page(scan.node, scan.request, entries, buckets, limit);
   }
 
-  /** Returns null if the version is forgotten, or refers to garbage that is gone or about to go. */
-  private @Nullable StoredVersion at(long id, long stamp) {
-    long current = store.stamp(id);
-    if (stamp >= saved.lastStamp() || (current == 0 ? !Ids.isBucket(id) : current <= stamp)) {
-      return store.read(id);
-    }
-    boolean isOpen = snapshots.has(stamp);
-    if (!isOpen && !isKept(stamp)) {
+  /** The page may then wait for room, so it gets a whole slice for the changes of that time. */
+  private void pageLater(Scan scan) {
+    NodeStream stream = scan.node.stream;
+    Runnable submit = stream.setAside(() -> page(scan, LongReads.SLICE_BYTES));
+    longReads.add(
+        work -> {
+          if (!stream.isClosed()
+              && isKept(scan.stamp)
+              && walks.changesSince(scan.map, scan.stamp, work) == null) {
+            return false;
+          }
+          work.spend(LongReads.TURN_BYTES);
+          submit.run();
+          return true;
+        });
+  }
+
+  /** Returns null if that would take more than a request's own turn. */
+  private @Nullable StoredVersion rewindInTurn(long id, long stamp) {
+    store.past().noteReadAt(stamp);
+    if (store.bodyBytes(id) >= LongReads.TURN_BYTES) {
       return null;
     }
-    StoredVersion version = isOpen ? snapshots.read(id, stamp) : store.past().read(id, stamp);
+    Allowance work = new Allowance(LongReads.TURN_BYTES);
+    Rewind rewind = store.past().rewind(id);
+    return rewind.backTo(stamp, work) ? rewind.version(stamp, work) : null;
+  }
+
+  private boolean isAsNow(long id, long stamp) {
+    long current = store.stamp(id);
+    return stamp >= saved.lastStamp() || (current == 0 ? !Ids.isBucket(id) : current <= stamp);
+  }
+
+  /** Returns null if the version refers to garbage that is gone or about to go. */
+  private @Nullable StoredVersion ifUsable(StoredVersion version) {
     LongList references = new LongArrayList();
     Body.skip(version.body().duplicate(), references::add);
     if (references.longStream().anyMatch(isAboutToGo)) {
@@ -199,5 +288,56 @@ public final class PastReader {
     oldestAsked = Math.min(oldestAsked, stamp);
     return stamp >= saved.lastStamp()
         || (stamp >= saved.firstMoment() && store.past().reachesBackTo(stamp));
+  }
+
+  private final class LongFetch implements Rewinds.Reader {
+    private final NodeCopies node;
+    private final long moment;
+    private final long stamp;
+    private final long id;
+
+    /** After a move the object may be gone from here. */
+    private final long handovers = saved.partitions().handovers();
+
+    LongFetch(NodeCopies node, long moment, long stamp, long id) {
+      this.node = node;
+      this.moment = moment;
+      this.stamp = stamp;
+      this.id = id;
+    }
+
+    @Override
+    public NodeStream stream() {
+      return node.stream;
+    }
+
+    @Override
+    public long stamp() {
+      return stamp;
+    }
+
+    @Override
+    public boolean mayGoOn() {
+      store.past().noteReadAt(stamp);
+      return !hasMoved() && !isAsNow(id, stamp) && isKept(stamp) && copies.hasRoomFor(id);
+    }
+
+    @Override
+    public void answer(StoredVersion version) {
+      if (hasMoved()) {
+        askAgain();
+      } else {
+        send(node, moment, id, () -> ifUsable(version));
+      }
+    }
+
+    @Override
+    public void askAgain() {
+      PastReader.this.answer(node, moment, stamp, id);
+    }
+
+    private boolean hasMoved() {
+      return handovers != saved.partitions().handovers();
+    }
   }
 }

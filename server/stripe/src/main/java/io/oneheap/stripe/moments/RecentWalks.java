@@ -1,8 +1,10 @@
 package io.oneheap.stripe.moments;
 
+import io.oneheap.store.past.Allowance;
 import io.oneheap.store.past.EntryChanges;
 import io.oneheap.stripe.commit.SavedState;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the {@link EntryChanges} of the latest scans, so that each page goes on from the last. */
 final class RecentWalks {
@@ -27,8 +29,8 @@ final class RecentWalks {
     this.maxBytes = maxBytes;
   }
 
-  /** The store's past must reach back to the stamp. */
-  EntryChanges changesSince(long map, long stamp) {
+  /** Returns null if it needs more work. The store's past must reach back to the stamp. */
+  @Nullable EntryChanges changesSince(long map, long stamp, Allowance work) {
     Key key = new Key(map, stamp, saved.partitions().handovers());
     EntryChanges changes = walks.remove(key);
     if (changes == null) {
@@ -36,12 +38,13 @@ final class RecentWalks {
     } else {
       bytes -= bytesOf(changes);
     }
-    bytes += bytesOf(changes.catchUp());
+    boolean isWhole = changes.catchUp(work);
+    bytes += bytesOf(changes);
     while (bytes > maxBytes && !walks.isEmpty()) {
       bytes -= bytesOf(walks.removeFirst());
     }
     walks.put(key, changes);
-    return changes;
+    return isWhole ? changes : null;
   }
 
   private static long bytesOf(EntryChanges changes) {
