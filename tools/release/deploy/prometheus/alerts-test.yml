@@ -105,6 +105,23 @@ tests:
           - {labels: '{alertname="OneHeapStoreFilling"}', value: 1}
           - {labels: '{alertname="OneHeapStoreFull"}', value: 1}
 
+  - name: the store runs out of objects
+    interval: 1m
+    input_series:
+      - {series: 'up{job="h", instance="a", oneheap="server"}', values: 1x40}
+      - {series: 'oneheap_store_bytes{job="h", instance="a"}', values: 10x30}
+      - {series: 'oneheap_store_capacity_bytes{job="h", instance="a"}', values: 100x30}
+      - {series: 'oneheap_store_objects_ratio{job="h", instance="a"}', values: 0.79x11 0.81x11 0.9x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 21m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 26m
+        exp_samples:
+          - {labels: '{alertname="OneHeapStoreFilling"}', value: 1}
+          - {labels: '{alertname="OneHeapStoreFull"}', value: 1}
+
   - name: the disk fills
     interval: 1m
     input_series:

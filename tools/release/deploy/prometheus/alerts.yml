@@ -50,7 +50,7 @@ groups:
           description: "The servers' logs give the reason for each change, such as a slow disk or link."
 
       - alert: OneHeapStoreFilling
-        expr: oneheap_store_bytes / oneheap_store_capacity_bytes > 0.8
+        expr: oneheap_store_bytes / oneheap_store_capacity_bytes > 0.8 or oneheap_store_objects_ratio >= 0.8
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -58,7 +58,7 @@ groups:
           description: "Remove data, raise the capacity or add a stripe."
 
       - alert: OneHeapStoreFull
-        expr: oneheap_store_bytes / oneheap_store_capacity_bytes >= 0.9
+        expr: oneheap_store_bytes / oneheap_store_capacity_bytes >= 0.9 or oneheap_store_objects_ratio >= 0.9
         for: 1m
         labels: {severity: critical}
         annotations:

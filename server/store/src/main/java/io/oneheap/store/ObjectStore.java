@@ -20,6 +20,7 @@ import io.oneheap.store.batch.Planner;
 import io.oneheap.store.batch.ReadCheck;
 import io.oneheap.store.batch.Rewrite;
 import io.oneheap.store.batch.Room;
+import io.oneheap.store.batch.SizeBound;
 import io.oneheap.store.batch.SlotOffsets;
 import io.oneheap.store.garbage.Marking;
 import io.oneheap.store.garbage.MentionedIds;
@@ -154,6 +155,10 @@ public final class ObjectStore {
   /** Returns an empty forecast of this store's growth, which may fall short by some bytes. */
   public Forecast newForecast(long slackBytes) {
     return new Forecast(cells, slackBytes);
+  }
+
+  public SizeBound newSizeBound(long maxBytes) {
+    return new SizeBound(cells, planner, maxBytes);
   }
 
   /** Returns the saved part of garbage collection, which every server changes alike. */

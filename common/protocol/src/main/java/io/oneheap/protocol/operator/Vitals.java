@@ -15,6 +15,8 @@ import java.util.List;
  * @param unfinishedSections how many sections their nodes left with only part of the work saved
  * @param saves the time from logging a batch to saving it
  * @param lockWaits the time that a node spent in a lock's queue before its grant
+ * @param objectsPercent how much of the Java heap's room for objects is taken, rounded down. Older
+ *     releases neither send nor read it
  */
 public record Vitals(
     ServerStatus status,
@@ -30,7 +32,8 @@ public record Vitals(
     Parts parts,
     Durations saves,
     Durations lockWaits,
-    List<Queued> hotLocks) {
+    List<Queued> hotLocks,
+ long objectsPercent) {
 
   /**
    * The parts of batches over several stripes. The first three count this server's work as active.
@@ -73,6 +76,7 @@ public record Vitals(
     saves.write(out);
     lockWaits.write(out);
     Reply.writeList(out, hotLocks, Queued::write);
+    out.writeVar(objectsPercent);
   }
 
   static Vitals read(Input in) {
@@ -90,6 +94,7 @@ public record Vitals(
         Parts.read(in),
         Durations.read(in),
         Durations.read(in),
-        Reply.readList(in, Queued::read));
+        Reply.readList(in, Queued::read),
+ in.hasRemaining() ? in.readVar() : 0);
   }
 }

@@ -117,6 +117,15 @@ public final class Cells {
     return usedBytes;
   }
 
+  /** Returns a size that no object's body passes. */
+  public int largestCellBytes() {
+    int sizeClass = SIZE_CLASSES - 1;
+    while (sizeClass > 0 && counts[sizeClass] == 0) {
+      sizeClass--;
+    }
+    return CELL_BYTES[sizeClass];
+  }
+
   /** Returns one partition's share of {@link #usedBytes()}. */
   public long usedBytes(int partition) {
     return bytesByPartition[partition];

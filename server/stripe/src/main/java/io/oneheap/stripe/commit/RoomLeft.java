@@ -3,6 +3,7 @@ package io.oneheap.stripe.commit;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.store.batch.Forecast;
+import io.oneheap.store.batch.SizeBound;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.pipeline.Pipeline;
 import io.oneheap.stripe.settings.Capacity;
@@ -14,13 +15,17 @@ import io.oneheap.stripe.settings.ServerSettings;
  */
 final class RoomLeft {
   /** What was free once so many bytes of this view's records were applied, up to a stamp. */
-  private record Report(long appliedBytes, long stamp, long freeBytes, long freeObjects) {}
+  private record Report(long appliedBytes, long stamp, long freeBytes, long freeObjects, long spareObjectBytes) {}
 
   private final SavedState saved;
   private final Appender log;
   private final Pipeline pipeline;
   private final ServerSettings settings;
   private final Forecast forecast;
+
+  /** Only a small Java heap needs this, since it cannot work on the longest objects. */
+  private final SizeBound sizes;
+
   private final boolean takesAnyLength;
   private Report last;
   private long askedAtBytes;
@@ -33,6 +38,7 @@ final class RoomLeft {
     this.forecast = saved.store().newForecast(Capacity.uncountedBytes(settings));
     this.takesAnyLength =
         Capacity.largestRewriteBytes(settings) >= Limits.OBJECT_BYTES + forecast.slackBytes();
+    this.sizes = saved.store().newSizeBound(Capacity.largestRewriteBytes(settings));
     this.last = measure(0);
   }
 
@@ -55,12 +61,14 @@ final class RoomLeft {
         appliedBytes,
         saved.lastStamp(),
         settings.capacityBytes() - saved.store().usedBytes() - parts.reservedBytes(),
-        Capacity.freeObjects(settings, saved.store()) - parts.reservedObjects());
+        Capacity.freeObjects(settings, saved.store()) - parts.reservedObjects(),
+ sizes.spareBytes());
   }
 
   private void take(Report report) {
     last = report.appliedBytes >= last.appliedBytes ? report : last;
     forecast.appliedThrough(last.stamp);
+    sizes.appliedThrough(last.stamp);
   }
 
   /** Returns whether a batch may grow the store. If so, later ones find that much less room. */
@@ -77,7 +85,8 @@ final class RoomLeft {
     }
     Forecast.Growth growth = forecast.measure(changes, stamp);
     if (growth.bytes() - Capacity.overrunBytes(settings) > freeBytes()
-        || growth.largestBytes() > Capacity.largestRewriteBytes(settings)) {
+        || growth.largestBytes() > Capacity.largestRewriteBytes(settings)
+ || !(takesAnyLength || sizes.admits(changes, stamp))) {
       return false;
     }
     forecast.add(growth);
@@ -85,15 +94,24 @@ final class RoomLeft {
   }
 
   private boolean isPlentyFor(Input changes, long stamp) {
-    return freeBytes() > forecast.slackBytes()
-        && freeObjects() > forecast.slackObjects()
-        && forecast.overlooks(changes, stamp, takesAnyLength);
+    boolean isPlenty =
+        freeBytes() > forecast.slackBytes()
+            && freeObjects() > forecast.slackObjects()
+            && (takesAnyLength || unappliedBytes() + changes.remaining() < last.spareObjectBytes)
+            && forecast.overlooks(changes, stamp, takesAnyLength);
+    if (isPlenty && !takesAnyLength) {
+      sizes.overlook(changes, stamp);
+    }
+    return isPlenty;
   }
 
   /** Batches on their way count too, or a burst of large ones would all find room. */
   private long freeBytes() {
-    long unappliedBytes = log.unsavedBytes() + log.savedBytes() - last.appliedBytes;
-    return last.freeBytes - unappliedBytes - forecast.bytes();
+    return last.freeBytes - unappliedBytes() - forecast.bytes();
+  }
+
+  private long unappliedBytes() {
+    return log.unsavedBytes() + log.savedBytes() - last.appliedBytes;
   }
 
   private long freeObjects() {

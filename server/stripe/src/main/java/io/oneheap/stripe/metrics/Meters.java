@@ -74,7 +74,8 @@ public final class Meters {
       ReplicaStatus log,
       long unsavedBytes,
       long undecidedParts,
-      long commitsKept) {
+      long commitsKept,
+ long objectsPercent) {
     return new Vitals(
         status,
         log.mirrorsInStep(),
@@ -89,6 +90,7 @@ public final class Meters {
         new Vitals.Parts(partsPrepared, partsAborted, partsResolved, undecidedParts, commitsKept),
         saves,
         lockWaits,
-        contention.hottest());
+        contention.hottest(),
+ objectsPercent);
   }
 }

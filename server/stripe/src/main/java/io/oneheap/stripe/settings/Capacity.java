@@ -91,6 +91,11 @@ public final class Capacity {
     return percent < NEARLY_FULL_PERCENT ? 0 : Math.min(100, percent);
   }
 
+  /** Returns how much of the room for objects is taken, rounded down. */
+  public static long percentOfObjects(ServerSettings settings, ObjectStore store) {
+    return 100 * indexed(store) / settings.maxObjects();
+  }
+
   private static double shareOfBytes(ServerSettings settings, ObjectStore store) {
     return (double) store.usedBytes() / settings.capacityBytes();
   }

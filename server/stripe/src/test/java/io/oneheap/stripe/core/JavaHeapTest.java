@@ -126,6 +126,38 @@ class JavaHeapTest {
   }
 
   @Test
+  void textsCountByTheirBytes_alsoOnTheirWay() {
+    node.save(edits().create(1, new Object[20]));
+    stripe.holdDisks();
+    for (int slot = 0; slot < 20; slot++) {
+      node.publish(edits().setSlot(id(1), slot, "x".repeat(200_000)));
+    }
+    stripe.releaseDisks();
+
+    assertThat(node.heard()).filteredOn(line -> line.startsWith("saved")).hasSize(10);
+  }
+
+  @Test
+  void aLongTextCanBeReplacedAgainAndAgain() {
+    node.save(edits().create(1, "x".repeat(900_000)));
+    stripe.holdDisks();
+    for (int i = 1; i <= 3; i++) {
+      node.publish(edits().set(id(1), "y".repeat(900_000 + i)).create(1 + i));
+    }
+    stripe.releaseDisks();
+
+    node.hears("saved 2", "saved 3", "saved 4");
+  }
+
+  @Test
+  void theVitalsSayHowFullOfObjectsTheStoreIs() {
+    long before = stripe.active().core.vitals().objectsPercent();
+    node.save(edits().create(1).create(2));
+
+    assertThat(stripe.active().core.vitals().objectsPercent() - before).isEqualTo(2);
+  }
+
+  @Test
   void manyReadersOfALargeObjectGetItInTurnAndSmallCopiesPass() {
     node.save(edits().create(1, "x".repeat(3 << 19)).create(2, "small"));
     List<TestNode> readers = Stream.generate(stripe::node).limit(8).toList();

@@ -123,6 +123,8 @@ public final class HttpEndpoint implements AutoCloseable {
     // Each request has a thread, so these bound the threads, and free those of silent callers.
     System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", Integer.toString(callers));
     System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "10");
+    // By default each caller may send 380 KiB of headers, which take four times that in memory.
+    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqHeaderSize", "16384");
     InetSocketAddress address = new InetSocketAddress(listen.host(), listen.port());
     security.requireAllowed(listen);
     try {

@@ -4,6 +4,7 @@ import static io.oneheap.systemtests.monitoring.Operator.list;
 import static io.oneheap.systemtests.monitoring.Operator.text;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.gson.JsonObject;
 import io.oneheap.cluster.Await;
@@ -161,6 +162,18 @@ class WatchingIT {
       chromium.destroyForcibly();
     }
     return Files.readString(dom);
+  }
+
+  @Test
+  void aRequestWithHugeHeadersIsDropped() throws Exception {
+    HttpRequest.Builder request = HttpRequest.newBuilder(uri(servers.active(), "/metrics"));
+    request.header("Padding", "x".repeat(8_000));
+    assertThat(http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body())
+        .contains("oneheap_store_objects_ratio");
+
+    request.header("More-Padding", "x".repeat(20_000));
+    assertThatIOException()
+        .isThrownBy(() -> http.send(request.build(), HttpResponse.BodyHandlers.ofString()));
   }
 
   private List<LocalServer> others(LocalServer server) {
