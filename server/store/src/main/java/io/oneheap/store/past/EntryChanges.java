@@ -22,12 +22,12 @@ public final class EntryChanges {
   private long gained;
   private int shrunkCount;
 
-  EntryChanges(UndoRing ring, long key, long moment, LongPredicate counts) {
+  EntryChanges(UndoRing ring, long key, long moment, long from, LongPredicate counts) {
     this.ring = ring;
     this.key = key;
     this.moment = moment;
     this.counts = counts;
-    this.walk = ring.walk(key, 0);
+    this.walk = ring.walk(key, from);
     this.readUpTo = ring.end();
   }
 
@@ -43,6 +43,11 @@ public final class EntryChanges {
       walk = ring.walk(key, readUpTo);
       readUpTo = ring.end();
     }
+  }
+
+  /** Returns whether the ring has dropped a note that this has yet to read. */
+  public boolean hasMissedSome() {
+    return !ring.hasAllFrom(walk.isDone() ? readUpTo : walk.from);
   }
 
   private void count(Input note) {

@@ -65,7 +65,12 @@ public final class Past {
    * @param counts tells which buckets count. After a move, both stripes have some of their past
    */
   public EntryChanges entryChanges(long map, long moment, LongPredicate counts) {
-    return new EntryChanges(ring, keyOfMap(map), moment, counts);
+    return new EntryChanges(ring, keyOfMap(map), moment, 0, counts);
+  }
+
+  /** Starts to sum up the changes to a map that are applied from now on, whatever their stamps. */
+  public EntryChanges comingEntryChanges(long map, LongPredicate counts) {
+    return new EntryChanges(ring, keyOfMap(map), 0, ring.end(), counts);
   }
 
   /** Returns the oldest stamp that was read at since the last call, or the greatest number. */

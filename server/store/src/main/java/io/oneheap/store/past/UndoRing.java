@@ -100,6 +100,11 @@ final class UndoRing {
     return end;
   }
 
+  /** Returns whether every note is still here that came once the ring had some {@link #end()}. */
+  boolean hasAllFrom(long position) {
+    return position >= start;
+  }
+
   boolean hasRoomFor(long noteBytes) {
     return noteBytes + MAX_HEADER_BYTES <= capacity - Slabs.BYTES;
   }
@@ -141,7 +146,7 @@ final class UndoRing {
   /** Goes through a key's notes, newest first. Notes may be added between its steps. */
   final class Walk {
     private final long key;
-    private final long from;
+    final long from;
     private long at;
     private boolean isDone;
 

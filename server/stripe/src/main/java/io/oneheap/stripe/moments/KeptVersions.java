@@ -6,7 +6,6 @@ import io.oneheap.protocol.Output;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.index.MapIndex;
 import io.oneheap.store.memory.StoredVersion;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -83,33 +82,35 @@ final class KeptVersions {
         : version.withBody(version.body().duplicate());
   }
 
-  /** Returns, in order, the buckets that held an entry of a map at a stamp and have changed. */
-  LongStream changedBuckets(long map, long stamp, long afterBucket) {
+  /** Returns, in order, the buckets that have an entry of a map in some kept version. */
+  LongStream changedBuckets(long map, long afterBucket) {
     return LongStream.iterate(
-            nextChanged(map, afterBucket), id -> id != 0, id -> nextChanged(map, id))
-        .filter(bucket -> entriesIn(read(bucket, stamp), map) > 0);
+        nextChanged(map, afterBucket), id -> id != Long.MAX_VALUE, id -> nextChanged(map, id));
   }
 
-  /** Returns the next bucket with an entry of a map in a kept version, or 0. */
   private long nextChanged(long map, long afterBucket) {
     OldEntry next = oldEntries.higher(new OldEntry(map, afterBucket, Long.MAX_VALUE));
-    return next == null || next.map != map ? 0 : next.bucket;
+    return next == null || next.map != map ? Long.MAX_VALUE : next.bucket;
   }
 
-  /** Reads the map's own buckets, or all that have changed, whichever are fewer. */
-  long entries(long map, long stamp) {
-    long now = store.entries(map);
-    LongStream mayDiffer =
-        now < kept.size()
-            ? LongStream.concat(
-                Arrays.stream(store.buckets(map, 0, (int) now)).filter(id -> keptUntil(id) > stamp),
-                changedBuckets(map, stamp, 0))
-            : kept.stream().mapToLong(Kept::id).filter(Ids::isBucket);
-    return now
-        + mayDiffer
-            .distinct()
-            .map(id -> entriesIn(read(id, stamp), map) - entriesIn(store.read(id), map))
-            .sum();
+  /**
+   * Returns the next object that may have gained or lost an entry of a map, or the highest long. It
+   * goes by the map's own buckets, or by all that have changed, whichever are fewer.
+   */
+  long nextThatMayDiffer(long map, long afterId) {
+    if (store.entries(map) < kept.size()) {
+      long[] own = store.buckets(map, afterId, 1);
+      return Math.min(own.length == 0 ? Long.MAX_VALUE : own[0], nextChanged(map, afterId));
+    }
+    Kept next = kept.higher(place(afterId, Long.MAX_VALUE));
+    return next == null ? Long.MAX_VALUE : next.id;
+  }
+
+  /** Returns how many more entries of a map an object had at a stamp than it has now. */
+  long entriesLost(long id, long map, long stamp) {
+    return Ids.isBucket(id) && keptUntil(id) > stamp
+        ? entriesIn(read(id, stamp), map) - entriesIn(store.read(id), map)
+        : 0;
   }
 
   private static long entriesIn(StoredVersion bucket, long map) {

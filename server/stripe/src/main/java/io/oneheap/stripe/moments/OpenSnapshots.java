@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -36,6 +37,9 @@ public final class OpenSnapshots {
   /** Past this, or less in a small Java heap, the oldest snapshots are let go. */
   public static final long MAX_BYTES = 128 << 20;
 
+  /** How many versions a request sweeps in its own turn. The others wait for a pass to end. */
+  private static final int SWEPT_IN_TURN = 32;
+
   private static final Comparator<Kept> LATEST_FIRST =
       Comparator.comparingLong(Kept::sinceStamp).reversed();
 
@@ -47,7 +51,7 @@ public final class OpenSnapshots {
     final boolean isFixed;
     final Set<Snapshot> members = new LinkedHashSet<>(2);
 
-    /** The versions that these snapshots can read, and no later one. */
+    /** The versions that no later snapshot can read. A sweep takes those that these cannot. */
     PriorityQueue<Kept> versions = new PriorityQueue<>(1, LATEST_FIRST);
 
     Group(long stamp, boolean isFixed) {
@@ -67,6 +71,12 @@ public final class OpenSnapshots {
   /** The versions that a snapshot whose stamp is not fixed may need. They are in no group. */
   private final PriorityQueue<Kept> unplaced =
       new PriorityQueue<>(Comparator.comparingLong(Kept::untilStamp));
+
+  /** Inherits from the oldest group, and can read nothing. */
+  private final Group nobody = new Group(-1, true);
+
+  /** The groups that have inherited versions since they were last swept. */
+  private final Set<Group> unswept = new LinkedHashSet<>();
 
   private long unplacedBytes;
   private long count;
@@ -167,24 +177,13 @@ public final class OpenSnapshots {
       handDown(group);
     } else if (group.members.isEmpty()) {
       unfixed.remove(group.stamp);
-      while (!unplaced.isEmpty() && unplaced.element().untilStamp() <= firstStamp(unfixed)) {
-        unplacedBytes -= unplaced.element().bytes();
-        place(unplaced.remove());
-      }
     }
+    sweep(SWEPT_IN_TURN);
   }
 
-  /** Gives an ended group's versions to the group before it, and forgets those it cannot read. */
   private void handDown(Group ended) {
-    Group heir = lastBefore(ended.stamp);
+    Group heir = Objects.requireNonNullElse(lastBefore(ended.stamp), nobody);
     PriorityQueue<Kept> left = ended.versions;
-    if (heir == null) {
-      left.forEach(kept::forget);
-      return;
-    }
-    while (!left.isEmpty() && left.element().sinceStamp() > heir.stamp) {
-      kept.forget(left.remove());
-    }
     // Only the shorter queue moves, so no version moves often.
     if (left.size() > heir.versions.size()) {
       left.addAll(heir.versions);
@@ -192,6 +191,30 @@ public final class OpenSnapshots {
     } else {
       heir.versions.addAll(left);
     }
+    unswept.remove(ended);
+    unswept.add(heir);
+  }
+
+  /** Looks for versions that no open snapshot can read, and forgets up to so many. */
+  void sweep(int most) {
+    for (int left = most; left > 0 && hasSweeping(); left--) {
+      if (unswept.isEmpty()) {
+        unplacedBytes -= unplaced.element().bytes();
+        place(unplaced.remove());
+        continue;
+      }
+      Group group = unswept.iterator().next();
+      if (!group.versions.isEmpty() && group.versions.element().sinceStamp() > group.stamp) {
+        kept.forget(group.versions.remove());
+      } else {
+        unswept.remove(group);
+      }
+    }
+  }
+
+  private boolean hasSweeping() {
+    return !unswept.isEmpty()
+        || (!unplaced.isEmpty() && unplaced.element().untilStamp() <= firstStamp(unfixed));
   }
 
   private void place(Kept version) {
@@ -220,6 +243,10 @@ public final class OpenSnapshots {
   /** Lets the oldest snapshots go: of those that await their stamps, if they take the most room. */
   private void makeRoom(long comingBytes) {
     while (count > 0 && kept.bytes() + comingBytes + ENTRY_BYTES * count > maxBytes) {
+      if (hasSweeping()) {
+        sweep(1);
+        continue;
+      }
       boolean takesUnfixed = fixed.isEmpty() || unplacedBytes > kept.bytes() / 2;
       Snapshot oldest =
           (takesUnfixed ? unfixed : fixed).firstEntry().getValue().members.iterator().next();

@@ -22,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A request does little work in its own turn. What needs more joins the {@link LongReads}.
  */
 public final class PastReader {
+  /** About a millisecond's worth of old versions. */
+  private static final int SWEPT_IN_PASS = 1 << 10;
+
   private record Scan(
       NodeCopies node,
       long moment,
@@ -108,6 +112,7 @@ public final class PastReader {
 
   /** Does a slice of the long reads, before the streams' backlogs have their turn. */
   public void endPass(Runnable backlogs) {
+    snapshots.sweep(SWEPT_IN_PASS);
     longReads.runSlice();
     backlogs.run();
     longReads.askForPass();
@@ -190,50 +195,82 @@ public final class PastReader {
     }
   }
 
-  /** A bucket on the page may have had no entry of the map then; the node reads each to see. */
   private void page(Scan scan, long workBytes) {
-    long map = scan.map;
-    long afterBucket = scan.afterBucket;
-    int limit = scan.limit;
-    LongSortedSet candidates = new LongRBTreeSet();
-    long entries;
+    Allowance work = new Allowance(workBytes);
     if (isKept(scan.stamp)) {
-      EntryChanges changes = walks.changesSince(map, scan.stamp, new Allowance(workBytes));
+      EntryChanges changes = walks.changesSince(scan.map, scan.stamp, work);
       if (changes == null) {
-        pageLater(scan);
-        return;
+        pageOnceCaughtUp(scan);
+      } else {
+        long[] shrunk = changes.shrunkBuckets(scan.afterBucket, scan.limit + 1);
+        sendPage(scan, store.entries(scan.map) - changes.gained(), Arrays.stream(shrunk));
       }
-      entries = store.entries(map) - changes.gained();
-      Arrays.stream(changes.shrunkBuckets(afterBucket, limit + 1)).forEach(candidates::add);
-    } else if (snapshots.has(scan.stamp)) {
-      KeptVersions kept = snapshots.kept;
-      entries = limit == 0 ? kept.entries(map, scan.stamp) : 0; // Counting reads many buckets.
-      kept.changedBuckets(map, scan.stamp, afterBucket).limit(limit + 1L).forEach(candidates::add);
-    } else {
+    } else if (!snapshots.has(scan.stamp)) {
       scan.node.stream.outbox.now().momentLost(scan.moment);
-      return;
+    } else if (scan.limit > 0) {
+      pageOfSnapshot(scan, 0); // Counting reads many buckets, and a walk does not need it.
+    } else {
+      OldSize size = new OldSize(saved, snapshots.kept, scan.map, scan.stamp);
+      long entries = size.count(work);
+      if (entries < 0) {
+        pageOnceCounted(scan, size);
+      } else {
+        pageOfSnapshot(scan, entries);
+      }
     }
-    Arrays.stream(store.buckets(map, afterBucket, limit + 1)).forEach(candidates::add);
-    long[] buckets =
-        candidates.longStream().filter(id -> id > afterBucket).limit(limit + 1L).toArray();
-    copies.pages.page(scan.node, scan.request, entries, buckets, limit);
   }
 
   /** The page may then wait for room, so it gets a whole slice for the changes of that time. */
-  private void pageLater(Scan scan) {
-    NodeStream stream = scan.node.stream;
-    Runnable submit = stream.setAside(() -> page(scan, LongReads.SLICE_BYTES));
+  private void pageOnceCaughtUp(Scan scan) {
+    answerAfter(
+        scan.node.stream,
+        work -> !isKept(scan.stamp) || walks.changesSince(scan.map, scan.stamp, work) != null,
+        () -> page(scan, LongReads.SLICE_BYTES));
+  }
+
+  private void pageOnceCounted(Scan scan, OldSize size) {
+    long[] entries = {-1};
+    long handovers = saved.partitions().handovers();
+    answerAfter(
+        scan.node.stream,
+        work -> {
+          entries[0] = snapshots.has(scan.stamp) ? size.count(work) : -1;
+          return entries[0] >= 0 || !snapshots.has(scan.stamp);
+        },
+        () -> {
+          if (entries[0] >= 0 && handovers == saved.partitions().handovers()) {
+            pageOfSnapshot(scan, entries[0]);
+          } else {
+            page(scan, LongReads.TURN_BYTES);
+          }
+        });
+  }
+
+  private void answerAfter(NodeStream stream, LongReads.Read read, Runnable answer) {
+    Runnable submit = stream.setAside(answer);
     longReads.add(
         work -> {
-          if (!stream.isClosed()
-              && isKept(scan.stamp)
-              && walks.changesSince(scan.map, scan.stamp, work) == null) {
+          if (!stream.isClosed() && !read.advance(work)) {
             return false;
           }
           work.spend(LongReads.TURN_BYTES);
           submit.run();
           return true;
         });
+  }
+
+  private void pageOfSnapshot(Scan scan, long entries) {
+    sendPage(scan, entries, snapshots.kept.changedBuckets(scan.map, scan.afterBucket));
+  }
+
+  /** A bucket on the page may have had no entry of the map then; the node reads each to see. */
+  private void sendPage(Scan scan, long entries, LongStream formerBuckets) {
+    int most = scan.limit + 1;
+    LongSortedSet candidates = new LongRBTreeSet(store.buckets(scan.map, scan.afterBucket, most));
+    formerBuckets.limit(most).forEach(candidates::add);
+    long[] buckets =
+        candidates.longStream().filter(id -> id > scan.afterBucket).limit(most).toArray();
+    copies.pages.page(scan.node, scan.request, entries, buckets, scan.limit);
   }
 
   /** Returns null if that would take more than a request's own turn. */

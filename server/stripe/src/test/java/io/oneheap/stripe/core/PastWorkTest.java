@@ -6,12 +6,15 @@ import static io.oneheap.stripe.core.Edits.id;
 import static io.oneheap.stripe.core.Edits.ref;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Want;
 import io.oneheap.replication.base.ReplicaSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Readers of the past hold up nobody else, however many they are and however far back they read. */
 class PastWorkTest {
@@ -49,6 +52,33 @@ class PastWorkTest {
           s.fetch(List.of(new Want(id(2), Want.NO_COPY)));
         });
     reader.hears("copy #2 [other]", "page [] of 1, more");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2_000, 40_000})
+  void aSnapshotCountsAMapInSlices_whileItChanges(int entries) {
+    Edits fill = edits().create(1, "x".repeat(16 << 20));
+    Edits thin = edits().empty(id(1)); // It replaces more than the past has room for.
+    for (int key = 10; key < 10 + entries; key++) {
+      fill.set(bucket(key), ref(9), key, key);
+    }
+    for (int key = 10; key < 10 + entries; key += entries / 2_000) {
+      thin.empty(bucket(key));
+    }
+    writer.save(fill);
+    reader.say(s -> s.openMoment(1));
+    reader.hears("opened 1");
+    long moment = reader.through;
+    writer.save(thin);
+
+    reader.say(
+        s -> {
+          s.scanAt(1, moment, 1, id(9), 0, 0);
+          Edits more = edits().set(bucket(5), ref(9), 5, "first");
+          more.set(bucket(10), ref(9), 10, "back").set(bucket(90_000), ref(9), 0, "last");
+          s.batch(++reader.lastBatch, 0, Premises.NONE, more.build());
+        });
+    reader.hears("saved 1", "page [] of " + entries + ", more");
   }
 
   /** Reading a change makes garbage, so that counts the work without timing it. */

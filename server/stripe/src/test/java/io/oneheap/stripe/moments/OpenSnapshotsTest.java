@@ -72,10 +72,12 @@ class OpenSnapshotsTest {
             });
       }
       if (unfixed.isEmpty()) {
+        snapshots.sweep(Integer.MAX_VALUE);
         assertThat(keptVersions()).isEqualTo(needed.size());
       }
     }
     snapshots.closeAll(stream);
+    snapshots.sweep(Integer.MAX_VALUE);
     assertThat(snapshots.kept.bytes()).isZero();
   }
 
@@ -92,7 +94,25 @@ class OpenSnapshotsTest {
     }
 
     assertThat(snapshots.has(report)).isTrue();
+    snapshots.sweep(Integer.MAX_VALUE);
     assertThat(keptVersions()).isOne();
+  }
+
+  @Test
+  void aSnapshotsManyVersionsGoInSlices_andFirstWhenRoomIsShort() {
+    start(1 << 20, false);
+    snapshots.open(stream, 1, stamp);
+    for (int serial = 100; serial < 5_100; serial++) {
+      save(serial, edits().create(serial, ""));
+    }
+    snapshots.close(stream, 1);
+    assertThat(keptVersions()).isGreaterThan(4_900);
+
+    change(1, "x".repeat(900_000));
+    long second = stamp;
+    snapshots.open(stream, 2, second);
+    change(1, "");
+    assertThat(snapshots.has(second)).isTrue();
   }
 
   private void start(long maxBytes, boolean isStriped) {
