@@ -25,7 +25,7 @@
  * </table>
  *
  * <p>No writer waits for a moment. An object that has changed since is fetched as it was, at one
- * round trip.
+ * round trip. That takes longer if it has changed very often, but delays only other such reads.
  *
  * <h2>How long a moment lasts</h2>
  *
