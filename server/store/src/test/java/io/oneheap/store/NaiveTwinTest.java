@@ -90,10 +90,10 @@ class NaiveTwinTest {
           .forEach(id -> assertSame(TestBatch.readAt(store, id, moment), twinAtMoment.get(id)));
       for (long map = 1; map <= MAPS; map++) {
         EntryChanges changes = store.past().entryChanges(map, moment, id -> true);
- while (!changes.catchUp(new Allowance(1))) {
- // One note at a time.
-}
- long gained = changes.gained();
+        while (!changes.catchUp(new Allowance(1))) {
+          // One note at a time.
+        }
+        long gained = changes.gained();
         assertThat(store.entries(map) - gained).isEqualTo(twinAtMoment.entries(map).size());
       }
     }

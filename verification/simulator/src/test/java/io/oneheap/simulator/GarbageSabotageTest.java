@@ -22,7 +22,8 @@ class GarbageSabotageTest {
 
   @Test
   void withoutTheCheckOfOldReferencesAMomentReachesCollectedObjects() throws Exception {
-    assertBreaks(Promise.KEEPS_LIVE_OBJECTS, "stripe.moments.PastReader", "ifUsable", "isGone", false);
+    assertBreaks(
+        Promise.KEEPS_LIVE_OBJECTS, "stripe.moments.PastReader", "ifUsable", "isGone", false);
   }
 
   @Test

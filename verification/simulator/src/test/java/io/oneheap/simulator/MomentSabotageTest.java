@@ -21,7 +21,8 @@ class MomentSabotageTest {
 
   @Test
   void withoutTheServersPastAMomentShowsTheLatestVersion() throws Exception {
-    assertBreaks(Promise.MOMENT_IS_ONE_STATE, "stripe.moments.PastReader", "isAsNow", "lastStamp", 0L);
+    assertBreaks(
+        Promise.MOMENT_IS_ONE_STATE, "stripe.moments.PastReader", "isAsNow", "lastStamp", 0L);
   }
 
   @Test

@@ -33,7 +33,7 @@ public record Vitals(
     Durations saves,
     Durations lockWaits,
     List<Queued> hotLocks,
- long objectsPercent) {
+    long objectsPercent) {
 
   /**
    * The parts of batches over several stripes. The first three count this server's work as active.
@@ -95,6 +95,6 @@ public record Vitals(
         Durations.read(in),
         Durations.read(in),
         Reply.readList(in, Queued::read),
- in.hasRemaining() ? in.readVar() : 0);
+        in.hasRemaining() ? in.readVar() : 0);
   }
 }

@@ -1,17 +1,12 @@
 package io.oneheap.store.past;
 
-import io.oneheap.protocol.Body;
-import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.store.memory.Cell;
 import io.oneheap.store.memory.Cells;
 import io.oneheap.store.memory.Slabs;
-import io.oneheap.store.memory.StoredVersion;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the bytes that recent batches replaced, so that an object can be read as it was at an

@@ -156,7 +156,9 @@ final class UndoRing {
       this.at = newest[chainOf(key)];
     }
 
-    /** Returns whether the last step found that no note is left, and not that it was out of work. */
+    /**
+     * Returns whether the last step found that no note is left, and not that it was out of work.
+     */
     boolean isDone() {
       return isDone;
     }

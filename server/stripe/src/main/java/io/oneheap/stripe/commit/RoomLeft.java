@@ -15,7 +15,8 @@ import io.oneheap.stripe.settings.ServerSettings;
  */
 final class RoomLeft {
   /** What was free once so many bytes of this view's records were applied, up to a stamp. */
-  private record Report(long appliedBytes, long stamp, long freeBytes, long freeObjects, long spareObjectBytes) {}
+  private record Report(
+      long appliedBytes, long stamp, long freeBytes, long freeObjects, long spareObjectBytes) {}
 
   private final SavedState saved;
   private final Appender log;
@@ -62,7 +63,7 @@ final class RoomLeft {
         saved.lastStamp(),
         settings.capacityBytes() - saved.store().usedBytes() - parts.reservedBytes(),
         Capacity.freeObjects(settings, saved.store()) - parts.reservedObjects(),
- sizes.spareBytes());
+        sizes.spareBytes());
   }
 
   private void take(Report report) {
@@ -86,7 +87,7 @@ final class RoomLeft {
     Forecast.Growth growth = forecast.measure(changes, stamp);
     if (growth.bytes() - Capacity.overrunBytes(settings) > freeBytes()
         || growth.largestBytes() > Capacity.largestRewriteBytes(settings)
- || !(takesAnyLength || sizes.admits(changes, stamp))) {
+        || !(takesAnyLength || sizes.admits(changes, stamp))) {
       return false;
     }
     forecast.add(growth);

@@ -75,7 +75,7 @@ public final class Meters {
       long unsavedBytes,
       long undecidedParts,
       long commitsKept,
- long objectsPercent) {
+      long objectsPercent) {
     return new Vitals(
         status,
         log.mirrorsInStep(),
@@ -91,6 +91,6 @@ public final class Meters {
         saves,
         lockWaits,
         contention.hottest(),
- objectsPercent);
+        objectsPercent);
   }
 }

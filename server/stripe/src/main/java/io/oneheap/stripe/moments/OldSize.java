@@ -31,8 +31,10 @@ final class OldSize {
     this.stamp = stamp;
   }
 
-  /** Returns the count, or -1 if it needs more work. It is wrong after the snapshot has closed, or
-   * partitions have moved. */
+  /**
+   * Returns the count, or -1 if it needs more work. It is wrong after the snapshot has closed, or
+   * partitions have moved.
+   */
   long count(Allowance work) {
     if (later == null || later.hasMissedSome()) {
       lastCompared = 0;

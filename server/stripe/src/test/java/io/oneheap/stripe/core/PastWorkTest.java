@@ -16,7 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Readers of the past hold up nobody else, however many they are and however far back they read. */
+/**
+ * Readers of the past hold up nobody else, however many they are and however far back they read.
+ */
 class PastWorkTest {
   private final TestStripe stripe = new TestStripe(1, 60 << 20, ReplicaSettings.DEFAULTS);
   private final TestNode writer = stripe.node();

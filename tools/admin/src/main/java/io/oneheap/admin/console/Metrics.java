@@ -31,7 +31,10 @@ final class Metrics {
     Metrics metrics = new Metrics();
     metrics.addReplica(vitals);
     metrics.addContents(vitals.status().contents());
-    metrics.gauge("store_objects_ratio", "How much of its room for objects is taken.", vitals.objectsPercent() / 100.0);
+    metrics.gauge(
+        "store_objects_ratio",
+        "How much of its room for objects is taken.",
+        vitals.objectsPercent() / 100.0);
     metrics.addWork(vitals);
     return metrics.text();
   }
