@@ -21,7 +21,7 @@ final class KeptVersions {
   /** What an object reads as from one stamp until just before another. */
   record Kept(long id, long sinceStamp, long untilStamp, StoredVersion version) {
     long bytes() {
-      return ENTRY_BYTES + version.body().remaining();
+      return (long) ENTRY_BYTES + version.body().remaining();
     }
   }
 

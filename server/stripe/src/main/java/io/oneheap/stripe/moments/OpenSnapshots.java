@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -254,7 +255,7 @@ public final class OpenSnapshots {
     }
   }
 
-  private static long firstStamp(TreeMap<Long, Group> groups) {
+  private static long firstStamp(NavigableMap<Long, Group> groups) {
     return groups.isEmpty() ? Long.MAX_VALUE : groups.firstKey();
   }
 }
