@@ -100,46 +100,45 @@ class HarmfulTasksIT {
             });
   }
 
-  private static void holdUp(Heap heap) {
-    Gate.close();
-    heap.executor("fatal");
-    until(() -> Gate.arrived() == 1);
+  private static Future<?> fatalFuture(Heap heap) {
+    Board board = Board.of(heap, "fatal");
+    synchronized (board) {
+      return board.future;
+    }
   }
 
+  /** Returns true once the task has begun on this node, or false once it has been given up. */
+  private static boolean beginsHere(Heap heap) {
+    Gate.close();
+    ScheduledExecutorService executor = heap.executor("fatal");
+    if (fatalFuture(heap) == null) {
+      Board.of(heap, "fatal").keep(executor.schedule(new Fatal(), 0, SECONDS));
+    }
+    until(() -> Gate.arrived() == 1 || fatalFuture(heap).isDone());
+    return Gate.arrived() == 1;
+  }
+
+  /** A slow node may hand the task's page back just before it dies. That death is not counted. */
   @Test
-  void aTaskThatEndsItsJvmFailsAfterFourNodes_andAnOrderlyExitDoesNotCount() {
-    for (int turn = 0; turn < 5; turn++) {
+  void aTaskThatEndsItsJvmFailsAfterAboutFourNodes_andAnOrderlyExitDoesNotCount() {
+    int deaths = 0;
+    for (int turn = 0; ; turn++) {
       TestNode node = CLUSTER.node();
-      if (turn == 0) {
+      if (!node.call(HarmfulTasksIT::beginsHere)) {
         node.run(
-            heap -> {
-              Gate.close();
-              Board.of(heap, "fatal")
-                  .keep(heap.executor("fatal").schedule(new Fatal(), 0, SECONDS));
-              until(() -> Gate.arrived() == 1);
-            });
-      } else {
-        node.run(HarmfulTasksIT::holdUp);
-      }
-      if (turn == 2) {
+            heap ->
+                assertThatThrownBy(fatalFuture(heap)::get)
+                    .hasMessageContaining("nodes in turn died"));
+        break;
+      } else if (turn == 2) {
         node.process().stop();
       } else {
+        assertThat(++deaths).isLessThanOrEqualTo(6);
         node.start(heap -> Gate.open());
         until(() -> !node.process().isRunning());
       }
     }
-    CLUSTER
-        .node()
-        .run(
-            heap -> {
-              heap.executor("fatal");
-              Board board = Board.of(heap, "fatal");
-              Future<?> future;
-              synchronized (board) {
-                future = board.future;
-              }
-              assertThatThrownBy(future::get).hasMessageContaining("nodes in turn died");
-            });
+    assertThat(deaths).isGreaterThanOrEqualTo(4);
   }
 
   @Test
