@@ -1,4 +1,14 @@
-# Static locks, literals and a service's `ReentrantLock` keep out other nodes
+# A shared lock for statics, literals and a service's `ReentrantLock`: built, and removed
+
+This was built in 2cffc10e5 and ce75e24a9, with `StaticLocksIT`. An independent, model-run test of those commits then showed that it breaks ordinary programs, so it was removed.
+
+| Program | With it | At 5a1543a9f |
+|---|---|---|
+| A `static synchronized` logger writes the node's own file. A task logs and then locks a show, while a request logs inside that lock | Both hang for good | All 150 sales end |
+| A `static synchronized` cache of settings reads the clock, and could reload a file | 36 and 45 calls a second on two nodes | 160,000 and 306,000 |
+
+Each figure is from one run on crowded cores. A file counts as shared data, and an atomic body keeps a named lock to its end, so a leaf lock becomes an outer one.
+Counting only the heap's data for a static lock is untried. The rest of this page describes the removed design.
 
 **The problem.** Under `static synchronized`, a lock in a static field or a bean's `ReentrantLock`, two nodes could both pass `if (sold < limit)`, and both sales were saved.
 [Four checks failed](../bugs/singleton-monitor-two-nodes.md), since nothing shows whether a write rests on a read. [The late lock by a name](rule-named-monitors.md) had mended beans' monitors, and had never been tried for these.
@@ -47,4 +57,3 @@ A static lock's block that uses a file, a database or a task now waits for other
 
 A read-write lock, a semaphore, a lock that is made later, as in a map of locks, and a singleton that is made lazily. They have only [the checks](rule-unshared-locks.md).
 
-**Test.** `StaticLocksIT`.

@@ -128,7 +128,7 @@ public final class ClassWeaver {
       NameWeaver.weave(node.name, method);
       ClockWeaver.weave(method);
       if (shipping != null) {
-        OutsideWeaver.weaveProgram(method, hierarchy, statements, shipping.hasRoom(method));
+        OutsideWeaver.weaveProgram(method, hierarchy, shipping.hasRoom(method));
       } else {
         OutsideWeaver.weaveLibrary(method);
       }
@@ -138,8 +138,7 @@ public final class ClassWeaver {
       if (readsOneMoment) {
         CallWeaver.weave(outline, method);
       }
-      LockWeaver.weave(
-          method, (access & ACC_STATIC) != 0 && (method.access & ACC_SYNCHRONIZED) != 0);
+      LockWeaver.weave(method, (access & ACC_STATIC) != 0 && (access & ACC_SYNCHRONIZED) != 0);
       if (shipping != null) {
         shipping.finish(method, access, delegated);
       }
@@ -173,7 +172,7 @@ public final class ClassWeaver {
     if (hierarchy.keepsMembers()) {
       MonitorWeaver.weaveBlocks(method, isWatched);
     } else {
-      MonitorWeaver.weave(node, method, isWatched, statements);
+      MonitorWeaver.weave(method, isWatched, statements);
     }
     CollectionWeaver.weave(method);
     IdentityHashWeaver.weave(method, hierarchy);

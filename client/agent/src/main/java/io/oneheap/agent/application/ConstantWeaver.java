@@ -10,7 +10,6 @@ import static org.objectweb.asm.Opcodes.RETURN;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.sharing.Sentinels;
-import io.oneheap.runtime.sharing.Services;
 import io.oneheap.runtime.sharing.StaticConstants;
 import io.oneheap.runtime.sharing.StaticValues;
 import java.util.ArrayList;
@@ -37,13 +36,6 @@ public final class ConstantWeaver {
   private static final Set<String> COPYING = Set.of("()V", "(Ljava/lang/String;)V", "([C)V");
   private static final Set<String> KOTLINS_READ_ONLY = Set.of("setOf", "mapOf");
 
-  /** A field of these types may hold a lock, though it is not final. */
-  private static final Set<String> LOCKS =
-      Set.of(
-          "Ljava/lang/Object;",
-          "Ljava/util/concurrent/locks/Lock;",
-          "Ljava/util/concurrent/locks/ReentrantLock;");
-
   private ConstantWeaver() {}
 
   static void weave(Outline outline, MethodNode initializer) {
@@ -54,8 +46,6 @@ public final class ConstantWeaver {
       } else if (isFinal || put.desc.equals(STRING.getDescriptor())) {
         String hook = isFinal && isKotlinsReadOnly(put) ? "noteReadOnly" : "note";
         note(initializer, put, StaticConstants.class, hook);
-      } else if (LOCKS.contains(put.desc)) {
-        note(initializer, put, Services.class, "addStatic");
       }
     }
     bracket(outline.name(), initializer);

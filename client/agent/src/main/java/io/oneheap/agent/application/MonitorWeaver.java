@@ -11,7 +11,6 @@ import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
 import static org.objectweb.asm.Opcodes.MONITOREXIT;
 import static org.objectweb.asm.Opcodes.POP;
-import static org.objectweb.asm.Opcodes.V1_5;
 import static org.objectweb.asm.Type.INT_TYPE;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
@@ -32,7 +31,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
@@ -96,14 +94,9 @@ public final class MonitorWeaver {
   }
 
   /** A method is watched if its calls have the hooks that expose a block. */
-  static void weave(
-      ClassNode node, MethodNode method, boolean isWatched, NamedStatements statements) {
-    // Only the program's classes have names, and an older class file cannot load a class.
-    boolean namesClass =
-        !statements.equals(NamedStatements.NONE) && (node.version & 0xFFFF) >= V1_5;
-    if ((method.access & ACC_SYNCHRONIZED) != 0
-        && ((method.access & ACC_STATIC) == 0 || namesClass)) {
-      SynchronizedMethods.turnIntoBlock(node.name, method);
+  static void weave(MethodNode method, boolean isWatched, NamedStatements statements) {
+    if ((method.access & (ACC_SYNCHRONIZED | ACC_STATIC)) == ACC_SYNCHRONIZED) {
+      SynchronizedMethods.turnIntoBlock(method);
     }
     weaveBlocks(method, isWatched, statements);
   }

@@ -1,7 +1,7 @@
 package io.oneheap.agent.application;
 
-import static io.oneheap.runtime.sharing.MonitorNames.ANY;
 import static io.oneheap.runtime.sharing.MonitorNames.COPIES;
+import static io.oneheap.runtime.sharing.MonitorNames.SERVICES;
 import static io.oneheap.runtime.sharing.MonitorNames.VALUES;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
@@ -43,7 +43,7 @@ final class NamedStatements {
   /** For code outside the named packages, which takes none. */
   static final NamedStatements NONE = new NamedStatements();
 
-  private static final int ALL = ANY | COPIES;
+  private static final int ALL = VALUES | COPIES | SERVICES;
 
   /** Follows a reference through variables and casts. */
   private static final class Origins extends SourceInterpreter {
@@ -85,14 +85,12 @@ final class NamedStatements {
   }
 
   private void collect(String owner, MethodNode method) {
-    if ((method.access & ACC_SYNCHRONIZED) != 0) {
-      boolean isStatic = (method.access & ACC_STATIC) != 0;
+    if ((method.access & (ACC_SYNCHRONIZED | ACC_STATIC)) == ACC_SYNCHRONIZED) {
       sorts.put(method, ALL);
-      inputs.put(method, inputsOf(method).stream().filter(each -> isStatic || each > 0).toList());
+      inputs.put(method, inputsOf(method).stream().filter(each -> each > 0).toList());
       names.put(method, BlockCode.nameOf(owner, method, BlockCode.WHOLE_METHOD));
     }
     int place = 0;
-    int calls = 0;
     @Nullable Frame<SourceValue>[] frames = null;
     for (AbstractInsnNode enter : method.instructions) {
       if (enter.getOpcode() == MONITORENTER) {
@@ -101,8 +99,6 @@ final class NamedStatements {
         inputs.put(enter, inputsOf(method));
         names.put(enter, BlockCode.nameOf(owner, method, place++));
         sorts.put(enter, frame == null ? 0 : sortsOf(frame.getStack(frame.getStackSize() - 1)));
-      } else if (BlockCode.takesExplicitLock(enter)) {
-        names.put(enter, BlockCode.nameOfLocking(owner, method, calls++));
       }
     }
   }
@@ -120,8 +116,10 @@ final class NamedStatements {
   }
 
   private static int sortsFrom(AbstractInsnNode origin) {
-    if (origin.getOpcode() == LDC || origin.getOpcode() == GETSTATIC) {
-      return ANY; // A value there is one instance, whatever copies the heap has.
+    if (origin.getOpcode() == LDC) {
+      return 0;
+    } else if (origin.getOpcode() == GETSTATIC) {
+      return SERVICES; // A value there is the node's own, as all statics are.
     }
     return origin instanceof MethodInsnNode call
             && call.owner.equals("java/lang/String")
@@ -143,14 +141,9 @@ final class NamedStatements {
     return names.getOrDefault(enter, names.getOrDefault(method, ""));
   }
 
-  /** Returns that name for a call that takes an explicit lock, and null for any other. */
-  @Nullable String nameOfLocking(MethodInsnNode call) {
-    return names.get(call);
-  }
-
   /**
-   * Takes a {@code monitorenter}. Returns the variables that may bring it a shared collection which
-   * its code does not show: {@code this}, and the parameters of such types.
+   * Takes the same. Returns the variables that may bring it a shared collection which its code does
+   * not show: {@code this}, and the parameters of such types.
    */
   List<Integer> inputsAt(MethodNode method, AbstractInsnNode enter) {
     return inputs.getOrDefault(enter, inputs.getOrDefault(method, List.of())).stream()

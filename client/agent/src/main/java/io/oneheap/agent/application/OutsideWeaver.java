@@ -1,15 +1,17 @@
 package io.oneheap.agent.application;
 
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
+
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.jvm.OutsideCalls;
-import io.oneheap.runtime.monitors.NamedExplicitLocks;
+import io.oneheap.runtime.monitors.Monitors;
 import io.oneheap.runtime.monitors.NamedMonitors;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -17,6 +19,8 @@ import org.objectweb.asm.tree.MethodNode;
 public final class OutsideWeaver {
   private static final String REACHING_OUT = "reachingOut";
   private static final String LOCK_OR_CLOCK = "beforeLockOrClock";
+  private static final String MONITORS = Type.getInternalName(Monitors.class);
+  private static final int LOCKS_CLASS = ACC_STATIC | ACC_SYNCHRONIZED;
 
   private OutsideWeaver() {}
 
@@ -39,8 +43,7 @@ public final class OutsideWeaver {
     }
   }
 
-  static void weaveProgram(
-      MethodNode method, Hierarchy hierarchy, NamedStatements statements, boolean hasRoom) {
+  static void weaveProgram(MethodNode method, Hierarchy hierarchy, boolean hasRoom) {
     // To wait in an initializer would keep other threads from its class.
     boolean hooksLocks = hasRoom && !method.name.equals("<clinit>");
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
@@ -49,21 +52,14 @@ public final class OutsideWeaver {
         if (hook != null && (hooksLocks || hook.equals(REACHING_OUT))) {
           insert(hook, method, call);
         }
-        String statement = statements.nameOfLocking(call);
-        if (statement != null && hooksLocks) {
-          Type text = Type.getType(String.class);
-          method.instructions.insertBefore(
-              call,
-              Code.listOf(
-                  new LdcInsnNode(statement),
-                  Code.hook(NamedExplicitLocks.class, "locking", Type.VOID_TYPE, text)));
-        }
       }
     }
   }
 
   private static @Nullable String hookFor(MethodInsnNode call, Hierarchy hierarchy) {
-    if (call.name.startsWith("oneheap$") || call.owner.startsWith("io/oneheap/runtime/")) {
+    if (call.owner.equals(MONITORS) && call.name.equals("monitorFor")) {
+      return Type.getArgumentCount(call.desc) == 1 ? LOCK_OR_CLOCK : null; // As for a literal's.
+    } else if (call.name.startsWith("oneheap$") || call.owner.startsWith("io/oneheap/runtime/")) {
       return null; // An earlier pass has put it there.
     }
     String owner = call.owner;
@@ -71,8 +67,11 @@ public final class OutsideWeaver {
       String method = call.name + call.desc;
       Outline declarer =
           hierarchy.findSupertype(owner, each -> each.methods().containsKey(method)).orElse(null);
-      if (declarer == null || hierarchy.isNamed(declarer.name())) {
-        return null; // Its own code has the hooks.
+      if (declarer == null) {
+        return null;
+      } else if (hierarchy.isNamed(declarer.name())) { // Its own code has the hooks.
+        int access = declarer.methods().getOrDefault(method, 0);
+        return (access & LOCKS_CLASS) == LOCKS_CLASS ? LOCK_OR_CLOCK : null;
       }
       owner = declarer.name();
     }

@@ -1,10 +1,8 @@
 package io.oneheap.agent.application;
 
-import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ATHROW;
-import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.F_NEW;
 import static org.objectweb.asm.Opcodes.GOTO;
 import static org.objectweb.asm.Opcodes.IRETURN;
@@ -13,7 +11,6 @@ import static org.objectweb.asm.Opcodes.MONITOREXIT;
 import static org.objectweb.asm.Opcodes.RETURN;
 
 import io.oneheap.agent.classfile.Code;
-import io.oneheap.agent.classfile.Code.Temporary;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FrameNode;
@@ -21,7 +18,6 @@ import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
-import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.VarInsnNode;
@@ -33,7 +29,7 @@ import org.objectweb.asm.tree.VarInsnNode;
 final class SynchronizedMethods {
   private SynchronizedMethods() {}
 
-  static void turnIntoBlock(String owner, MethodNode method) {
+  static void turnIntoBlock(MethodNode method) {
     method.access &= ~ACC_SYNCHRONIZED;
     InsnList code = method.instructions;
     LabelNode start = new LabelNode();
@@ -46,28 +42,19 @@ final class SynchronizedMethods {
         code.set(instruction, new JumpInsnNode(GOTO, end));
       }
     }
-    code.insert(Code.listOf(new InsnNode(MONITORENTER), start));
-    int locked = 0;
-    if ((method.access & ACC_STATIC) == 0) {
-      code.insert(new VarInsnNode(ALOAD, locked));
-    } else {
-      Temporary type = Temporary.in(method, Code.OBJECT);
-      locked = type.index();
-      code.insert(
-          Code.listOf(new LdcInsnNode(Type.getObjectType(owner)), new InsnNode(DUP), type.store()));
-    }
+    code.insert(Code.listOf(new VarInsnNode(ALOAD, 0), new InsnNode(MONITORENTER), start));
     Type result = Type.getReturnType(method.desc);
     code.add(
         Code.listOf(
             end,
             result.getSize() == 0 ? frame() : frame(Code.inFrame(result)),
-            new VarInsnNode(ALOAD, locked),
+            new VarInsnNode(ALOAD, 0),
             new InsnNode(MONITOREXIT),
             unlocked,
             new InsnNode(result.getOpcode(IRETURN)),
             handler,
             frame(Type.getInternalName(Throwable.class)),
-            new VarInsnNode(ALOAD, locked),
+            new VarInsnNode(ALOAD, 0),
             new InsnNode(MONITOREXIT),
             new InsnNode(ATHROW)));
     method.tryCatchBlocks.add(new TryCatchBlockNode(start, unlocked, handler, null));

@@ -1,7 +1,7 @@
 package io.oneheap.agent.application;
 
-import static io.oneheap.runtime.sharing.MonitorNames.ANY;
 import static io.oneheap.runtime.sharing.MonitorNames.COPIES;
+import static io.oneheap.runtime.sharing.MonitorNames.SERVICES;
 import static io.oneheap.runtime.sharing.MonitorNames.VALUES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
@@ -16,7 +16,7 @@ import org.objectweb.asm.tree.MethodNode;
 
 class NamedStatementsTest {
   private static final Map<String, Integer> SORTS =
-      Map.of("value", VALUES, "named", ANY, "all", ANY | COPIES);
+      Map.of("none", 0, "value", VALUES, "service", SERVICES, "all", VALUES | COPIES | SERVICES);
 
   /** Each method's name begins with the sorts for which it may take a shared lock. */
   @SuppressWarnings("all")
@@ -35,13 +35,13 @@ class NamedStatementsTest {
       }
     }
 
-    void namedForALiteral() {
+    void noneForALiteral() {
       synchronized ("literal") {
         count++;
       }
     }
 
-    void namedForAStatic() {
+    void serviceForAStatic() {
       Object same = LOCK;
       synchronized (same) {
         count++;

@@ -3,8 +3,6 @@ package io.oneheap.runtime.coordination;
 import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.HeapLock;
-import io.oneheap.runtime.monitors.NamedExplicitLocks;
-import io.oneheap.runtime.monitors.NamedExplicitLocks.PlainWait;
 import io.oneheap.runtime.monitors.Waiters;
 import java.util.Date;
 import java.util.concurrent.ThreadLocalRandom;
@@ -15,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 /** A condition of a {@link LockCore}. Its key tells it from the lock's others on every node. */
 @SuppressWarnings("WaitNotInLoop") // The loop is the caller's.
 final class LockCondition implements Condition, Assembly {
+  /** One way to wait on the plain condition. Returns false if the time ran out. */
+  private interface PlainWait {
+    boolean await() throws InterruptedException;
+  }
+
   private final LockCore core;
   private final long key;
   private final Condition plain;
@@ -96,7 +99,7 @@ final class LockCondition implements Condition, Assembly {
     }
     core.countWaiter(plain, 1);
     try {
-      return NamedExplicitLocks.await(core.plain(Mode.WRITE), plain, plainly);
+      return plainly.await();
     } finally {
       core.countWaiter(plain, -1);
       if (core.shared() != null) {
@@ -119,7 +122,6 @@ final class LockCondition implements Condition, Assembly {
   private void signal(Runnable plainly) {
     HeapLock lock = core.inUse();
     if (lock == null) {
-      NamedExplicitLocks.signal(core.plain(Mode.WRITE));
       plainly.run();
     } else {
       lock.signal(key);

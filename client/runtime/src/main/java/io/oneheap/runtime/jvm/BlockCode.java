@@ -5,7 +5,6 @@ import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
-import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -22,7 +20,6 @@ import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.JumpInsnNode;
-import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
@@ -34,13 +31,6 @@ public final class BlockCode {
   /** The place of a synchronized method, among its own blocks. */
   public static final int WHOLE_METHOD = -1;
 
-  /** The place of a method's first call that takes an explicit lock. Later ones count down. */
-  private static final int FIRST_LOCKING = -2;
-
-  private static final Pattern LOCKING =
-      Pattern.compile(
-          "java/util/concurrent/locks/(Reentrant)?Lock\\.(lock|lockInterruptibly|tryLock)");
-
   private static final int DEEPEST_CALL = 40;
 
   /** The types whose contents may change, though the field that has one is final. */
@@ -51,11 +41,6 @@ public final class BlockCode {
       Pattern.compile(
           "java/lang/Thread\\.start"
               + "|(java/util/.*|.*Executor)\\.(execute|submit.*|invokeA(ll|ny)|parallel.*|.*Async)");
-
-  private static final Pattern CALLS_BACK_OR_WAITS =
-      Pattern.compile(
-          "(java/util/function/|kotlin/jvm/functions/|java/lang/(Runnable|reflect/|invoke/Method)"
-              + "|java/util/concurrent/(Callable|locks/Condition)).*|.*\\.(wait|notify|notifyAll)");
 
   /** The libraries that take a connection from a pool, and then run a statement. */
   private static final Pattern DATABASES =
@@ -75,14 +60,12 @@ public final class BlockCode {
   private final Collection<Class<?>> services;
   private final Map<String, List<ClassNode>> lineages = new HashMap<>();
   private final Map<Entry, Boolean> walked = new HashMap<>();
-  private final boolean seeksWrites;
   private boolean reachesOut;
   private int depth;
 
   private record Entry(MethodNode method, boolean isAfter) {}
 
-  private BlockCode(Class<?> neighbour, Collection<Class<?>> services, boolean seeksWrites) {
-    this.seeksWrites = seeksWrites;
+  private BlockCode(Class<?> neighbour, Collection<Class<?>> services) {
     this.neighbour = neighbour;
     this.services = services;
   }
@@ -92,26 +75,10 @@ public final class BlockCode {
     return String.join(";;", owner, method.name, String.valueOf(place), method.desc);
   }
 
-  /** Names what follows a call that {@link #takesExplicitLock}. Its place counts those calls. */
-  public static String nameOfLocking(String owner, MethodNode method, int place) {
-    return nameOf(owner, method, FIRST_LOCKING - place);
-  }
-
-  public static boolean takesExplicitLock(AbstractInsnNode step) {
-    return step instanceof MethodInsnNode call
-        && call.owner.startsWith("java/util/concurrent/locks/")
-        && LOCKING.matcher(call.owner + "." + call.name).matches();
-  }
-
-  /**
-   * With {@code seeksWrites} it reads what the whole statement may <i>change</i>. A callback, or a
-   * container that it is given, then counts as reaching out.
-   */
-  public static BlockCode of(String statement, Collection<Class<?>> services, boolean seeksWrites) {
+  public static BlockCode of(String statement, Collection<Class<?>> services) {
     String[] parts = statement.split(";;", 4);
     BlockCode code =
-        new BlockCode(
-            Installation.get().loadNamed(parts[0].replace('/', '.')), services, seeksWrites);
+        new BlockCode(Installation.get().loadNamed(parts[0].replace('/', '.')), services);
     Call call = new Call(parts[0], parts[1], parts[3], false);
     code.lineageOf(parts[0]).stream()
         .limit(1)
@@ -133,40 +100,23 @@ public final class BlockCode {
 
   private void walkStatement(MethodNode method, int place) {
     InsnList code = method.instructions;
-    boolean isExplicit = place <= FIRST_LOCKING;
     List<AbstractInsnNode> entries =
-        OwnCode.stepsOf(method)
-            .filter(step -> isExplicit ? takesExplicitLock(step) : step.getOpcode() == MONITORENTER)
-            .toList();
-    int index = isExplicit ? FIRST_LOCKING - place : place;
-    AbstractInsnNode entry = index < 0 || index >= entries.size() ? null : entries.get(index);
-    int from = entry == null ? 0 : code.indexOf(entry) + 1;
+        OwnCode.stepsOf(method).filter(step -> step.getOpcode() == MONITORENTER).toList();
+    int from = place < 0 || place >= entries.size() ? 0 : code.indexOf(entries.get(place)) + 1;
     // A compiler puts the handler that unlocks straight after the block.
-    int start =
-        method.tryCatchBlocks.stream()
-            .filter(range -> from > 0 && range.type == null && code.indexOf(range.start) >= from)
-            .mapToInt(range -> code.indexOf(range.start))
-            .min()
-            .orElse(-1);
     int to =
         method.tryCatchBlocks.stream()
-            .filter(range -> range.type == null && code.indexOf(range.start) == start)
+            .filter(range -> from > 0 && range.type == null && code.indexOf(range.start) == from)
             .mapToInt(range -> code.indexOf(range.handler))
             .filter(handler -> handler > from)
             .max()
             .orElse(code.size());
-    // A try's answer shows when the lock was taken, as a clock does.
-    boolean isTry = entry instanceof MethodInsnNode call && call.name.equals("tryLock");
     for (int at = 0; at < from; at++) { // A variable may bring a container into the block.
       if (code.get(at) instanceof FieldInsnNode access) {
         note(access, false);
       }
     }
-    reachesOut |=
-        seeksWrites
-            && Stream.of(Type.getArgumentTypes(method.desc))
-                .anyMatch(type -> isContainer(type.getDescriptor()));
-    if (!walk(code, from, to, isTry || seeksWrites)) {
+    if (!walk(code, from, to, false)) {
       classes.clear(); // What is left is the guess of a container, with no lock or clock before it.
       containerFields.clear();
       staticFields.clear();
@@ -181,7 +131,7 @@ public final class BlockCode {
       AbstractInsnNode step = code.get(at);
       boolean wasAfter = isAfter;
       if (step instanceof FieldInsnNode access) {
-        note(access, isAfter && (!seeksWrites || access.getOpcode() == PUTFIELD));
+        note(access, isAfter);
       } else if (step instanceof JumpInsnNode jump && isAfter) {
         int target = Math.max(from, code.indexOf(jump.label));
         if (target < firstAfter) { // The loop's next round.
@@ -239,12 +189,10 @@ public final class BlockCode {
             || (OutsideCalls.isHeaps(owner) && call.isVirtual() && !owner.endsWith("Exception"))
             || HANDING_OVER.matcher(owner + "." + call.name()).matches();
     reachesOut |= isAfter && usesSharedData;
-    reachesOut |= seeksWrites && CALLS_BACK_OR_WAITS.matcher(owner + "." + call.name()).matches();
     return isAfter || OutsideCalls.mayLockOrReadClock(owner, call.name(), call.descriptor());
   }
 
   private boolean followToServices(Call call, boolean isAfter) {
-    reachesOut |= seeksWrites;
     if (isAfter) {
       classes.add(call.owner()); // The receiver may be a shared object.
     }

@@ -177,7 +177,7 @@ final class Door {
   }
 
   private void claimForBody(Visit visit) {
-    if (visit.hasLocks() && visit.publishes() && visit.strand.isAtomic()) {
+    if (visit.isOnOwnStrand() && visit.strand.isAtomic()) {
       bodies.incrementAndGet();
       claims.incrementAndGet();
       visit.strand.whenBodyEnds(this::endClaimOfBody);

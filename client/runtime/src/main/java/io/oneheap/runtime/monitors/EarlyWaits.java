@@ -41,9 +41,7 @@ final class EarlyWaits {
     Waiters waiters = Waiters.onMonitor(handle);
     Handle generation = waiters.join();
     held.leave(inherited);
-    Thread watcher =
-        Background.start(
-            () -> watch(() -> InheritedMonitor.wakeAll(object), waiters, generation, limitNanos));
+    Thread watcher = Background.start(() -> watch(object, waiters, generation, limitNanos));
     try {
       object.wait();
     } finally {
@@ -53,12 +51,13 @@ final class EarlyWaits {
     }
   }
 
-  static void watch(Runnable wake, Waiters waiters, Handle generation, long limitNanos) {
+  static void watch(Object object, Waiters waiters, Handle generation, long limitNanos) {
     try {
       waiters.sleep(generation, limitNanos);
-      wake.run();
+      InheritedMonitor.wakeAll(object);
     } catch (HeapException e) {
-      wake.run(); // The waiter meets the same failure when it takes the lock again.
+      InheritedMonitor.wakeAll(
+          object); // The waiter meets the same failure when it takes the lock again.
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt(); // The waiter has woken by itself.
     }

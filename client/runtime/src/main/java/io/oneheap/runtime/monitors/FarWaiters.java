@@ -33,9 +33,8 @@ final class FarWaiters {
    * in an outage, another thread wakes them later.
    */
   static boolean mustBeWoken(Visit visit) {
-    // A static's or an explicit lock's signal is mostly for a local worker, and must stay local.
-    if (visit.strand.hasUnpublishedWork() && !visit.isMostlyLocal()) {
-      return true; // A waiter that comes later would not see that work yet.
+    if (visit.strand.hasUnpublishedWork()) {
+      return true; // A waiter that comes later would not see it yet.
     }
     Door door = visit.door();
     for (Handle lock : door.locksOf(visit.monitor)) {

@@ -20,9 +20,6 @@ final class Habit {
   /** Whether it has ever used shared data after another lock, or a reading of a clock. */
   volatile boolean usesAfterLockOrClock;
 
-  /** Whether it has written under a lock that it took only to read. */
-  volatile boolean writes;
-
   // These two only steer speed, so a lost update does no harm.
   private int recentUse;
   private boolean isEarly;

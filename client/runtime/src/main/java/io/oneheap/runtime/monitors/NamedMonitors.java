@@ -1,12 +1,12 @@
 package io.oneheap.runtime.monitors;
 
+import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.monitors.Visit.State;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.MonitorNames;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.SharedCode;
-import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.JoinedHeap;
 import java.util.Map;
@@ -39,7 +39,9 @@ public final class NamedMonitors {
     if (!JoinedHeap.exists() || !MonitorNames.has(monitor, sorts) || Thread.holdsLock(monitor)) {
       return;
     }
-    noteUse();
+    if (!isUsed) {
+      isUsed = true;
+    }
     HeldMonitors held = HeldMonitors.current();
     Visit visit = new Visit(monitor, statement, Shared.node().strand(), Visit.innermost(held));
     Door door = visit.doorIfAny();
@@ -49,12 +51,6 @@ public final class NamedMonitors {
       door.comeEarly(visit, true);
     }
     held.visit = visit;
-  }
-
-  static void noteUse() {
-    if (!isUsed) {
-      isUsed = true;
-    }
   }
 
   private static boolean isEarlyByHabit(Visit visit) {
@@ -131,20 +127,16 @@ public final class NamedMonitors {
     for (Visit visit = innermost; visit != null; visit = visit.outer) {
       if (visit.state == State.LOCAL && !visit.hasLockedOrReadClock) {
         visit.hasLockedOrReadClock = true; // First, since reading the code may come back here.
-        if (mayUseAfterLockOrClock(visit)) {
+        Habit habit = Habit.find(visit);
+        if ((habit != null && habit.usesAfterLockOrClock)
+            || visit.isGivenSharedData
+            || SharedCode.followsLockOrClockIn(visit.statement, visit.owner)) {
           visit.hasLockedOrReadClock = false; // That step has yet to come.
           share(visit, innermost);
           return;
         }
       }
     }
-  }
-
-  static boolean mayUseAfterLockOrClock(Visit visit) {
-    Habit habit = Habit.find(visit);
-    return (habit != null && habit.usesAfterLockOrClock)
-        || visit.isGivenSharedData
-        || SharedCode.followsLockOrClockIn(visit.statement, visit.owner);
   }
 
   private static void beforeUse() {
@@ -193,14 +185,11 @@ public final class NamedMonitors {
 
   /** Follows {@code monitorexit}, for any unshared monitor. */
   static void leave(HeldMonitors held, Object monitor) {
-    Visit visit = held.visit == null ? null : Visit.to(monitor);
-    if (visit != null && !held.contains(monitor)) {
-      leave(held, visit);
+    Visit visit = Visit.innermost(held);
+    if (visit == null || visit.monitor != monitor || held.contains(monitor)) {
+      return;
     }
-  }
-
-  static void leave(HeldMonitors held, Visit visit) {
-    visit.end(held);
+    held.visit = visit.outer;
     visit.strand.beforeNextUse(null);
     try {
       visit.leftMonitor();
@@ -211,9 +200,8 @@ public final class NamedMonitors {
         VisitLocks.release(visit);
       }
     } finally {
-      Visit innermost = Visit.innermost(held);
-      if (innermost != null) {
-        watch(innermost);
+      if (visit.outer != null) {
+        watch(visit.outer);
       }
     }
   }

@@ -7,7 +7,6 @@ import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.jvm.Background;
 import io.oneheap.runtime.monitors.Visit.State;
 import io.oneheap.runtime.sharing.HeldMonitors;
-import io.oneheap.runtime.sharing.InheritedMonitor;
 import io.oneheap.runtime.sharing.MonitorLocks;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.List;
@@ -19,7 +18,7 @@ import java.util.List;
  */
 @SuppressWarnings("WaitNotInLoop") // The loop is the caller's.
 final class NamedWaits {
-  interface Sleep {
+  private interface Sleep {
     void run() throws InterruptedException;
   }
 
@@ -30,7 +29,8 @@ final class NamedWaits {
       Waiters.requireAbleToWait();
       visit.strand.usesSharedData();
       HeldMonitors.current().leave(HeldMonitors.current().requireInherited(visit.monitor));
-    } else if (!visit.publishes()) { // It is no writer, so it waits as a local thread does.
+    } else if (!visit
+        .isOnOwnStrand()) { // Nothing that it can see will change, so it waits as a local one.
       VisitLocks.giveUp(visit);
     }
     visit.strand.beforeNextUse(null); // The list of waiters is not the program's data.
@@ -69,7 +69,7 @@ final class NamedWaits {
         };
     door.waiters++;
     try {
-      awaitAny(visit.locks, () -> InheritedMonitor.wakeAll(visit.monitor), sleep);
+      awaitAny(visit.locks, visit.monitor, sleep);
     } finally {
       door.waiters--;
       door.left(visit);
@@ -81,7 +81,7 @@ final class NamedWaits {
   static void awaitAny(List<Handle> locks, long limitNanos) throws InterruptedException {
     Object bell = new Object();
     synchronized (bell) {
-      awaitAny(locks, () -> InheritedMonitor.wakeAll(bell), () -> sleep(bell, limitNanos));
+      awaitAny(locks, bell, () -> sleep(bell, limitNanos));
     }
   }
 
@@ -89,7 +89,8 @@ final class NamedWaits {
    * Leaves the locks, the last one first, sleeps, and takes them back in order. For each, another
    * thread watches the heap and rings the bell.
    */
-  static void awaitAny(List<Handle> locks, Runnable bell, Sleep sleep) throws InterruptedException {
+  private static void awaitAny(List<Handle> locks, Object bell, Sleep sleep)
+      throws InterruptedException {
     if (locks.isEmpty()) {
       sleep.run();
       return;
@@ -108,7 +109,7 @@ final class NamedWaits {
         .await(Waiters.MONITOR, watching, HeapLock.PATIENTLY);
   }
 
-  static void watchAgain() {
+  private static void watchAgain() {
     NamedMonitors.watch(requireNonNull(Visit.innermost(HeldMonitors.current())));
   }
 
@@ -138,30 +139,23 @@ final class NamedWaits {
   /** Wakes the waiters of this node, and those of the others if the monitor has a name. */
   static void signal(Object monitor, boolean all) {
     Visit visit = Visit.to(monitor);
-    if (visit != null) {
-      wakeOtherNodes(visit);
-    }
-    Door door = visit == null ? Door.find(monitor) : visit.doorIfAny();
-    if (all || (visit != null && visit.hasLocks()) || (door != null && door.hasThreadAside())) {
-      monitor.notifyAll();
-    } else {
-      monitor.notify();
-    }
-  }
-
-  static void wakeOtherNodes(Visit visit) {
-    if (!visit.strand.mayTakeAnyLock()) {
-      return;
-    } else if (!visit.hasLocks() && FarWaiters.mustBeWoken(visit)) {
+    boolean mayWakeOthers = visit != null && visit.strand.mayTakeAnyLock();
+    if (visit != null && mayWakeOthers && !visit.hasLocks() && FarWaiters.mustBeWoken(visit)) {
       visit.strand.usesSharedData();
     }
-    if (visit.hasLocks() && visit.publishes()) {
+    if (visit != null && mayWakeOthers && visit.hasLocks()) {
       visit.strand.beforeNextUse(null);
       try {
         visit.locks.forEach(lock -> HeapLock.monitorOf(lock).signal());
       } finally {
         watchAgain();
       }
+    }
+    Door door = visit == null ? Door.find(monitor) : visit.doorIfAny();
+    if (all || (visit != null && visit.hasLocks()) || (door != null && door.hasThreadAside())) {
+      monitor.notifyAll();
+    } else {
+      monitor.notify();
     }
   }
 }

@@ -2,16 +2,14 @@ package io.oneheap.runtime.monitors;
 
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
-import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.MonitorNames;
 import java.util.List;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread's stay in a monitor or an explicit lock that has a name, from its outermost entry to
- * its exit. Other threads call only {@link #waitsForLocks}.
+ * One thread's stay in a monitor that has a name, from its outermost entry to its exit. Other
+ * threads call only {@link #waitsForLocks}.
  */
 final class Visit {
   /** Where the thread is, and what it has done there. */
@@ -30,20 +28,12 @@ final class Visit {
   final String statement;
 
   final Strand strand;
-
-  /** It changes if an explicit lock is left out of order. */
-  @Nullable Visit outer;
+  final @Nullable Visit outer;
 
   State state = State.OUTSIDE;
 
   /** The shared locks that it has taken: one for each name, or none. */
   List<Handle> locks = List.of();
-
-  /** The mode of those. Nodes that only read shared data there need not keep each other out. */
-  Mode mode = Mode.WRITE;
-
-  /** The strand's count of writes as it took them. */
-  long writesBefore;
 
   /** Holds those: the thread's own strand, or a second one where that may take no lock. */
   Strand holder;
@@ -98,17 +88,6 @@ final class Visit {
     return MonitorNames.isNamedByContent(monitor);
   }
 
-  /** Tells whether it is at a static's monitor or an explicit lock. Most guard local state. */
-  boolean isMostlyLocal() {
-    return monitor instanceof ReentrantLock
-        || !MonitorNames.has(monitor, MonitorNames.VALUES | MonitorNames.SERVICES);
-  }
-
-  /** Tells whether leaving its locks is to save the thread's writes. */
-  boolean publishes() {
-    return isOnOwnStrand() && mode == Mode.WRITE;
-  }
-
   boolean hasLocks() {
     return !locks.isEmpty();
   }
@@ -126,17 +105,6 @@ final class Visit {
   Door door() {
     door = door != null ? door : Door.of(this);
     return door;
-  }
-
-  /** Takes this out of its thread's visits. */
-  void end(HeldMonitors held) {
-    if (equals(held.visit)) {
-      held.visit = outer;
-      return;
-    }
-    for (Visit each = innermost(held); each != null; each = each.outer) {
-      each.outer = equals(each.outer) ? outer : each.outer;
-    }
   }
 
   /** Precedes a wait, or follows the exit. */

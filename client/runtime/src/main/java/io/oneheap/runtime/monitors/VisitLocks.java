@@ -8,10 +8,8 @@ import io.oneheap.node.section.Patience;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.jvm.JdkInternals;
-import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;
-import io.oneheap.runtime.sharing.SharedCode;
 import java.lang.management.LockInfo;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
@@ -20,8 +18,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,38 +30,16 @@ final class VisitLocks {
 
   /** Returns false if the thread may go without them, and a stripe that has one is away. */
   static boolean takeEarly(Visit visit, boolean mayGoWithout) {
-    chooseMode(visit);
     return take(visit, lock -> mayGoWithout ? unlessAway(visit, lock) : patiently(visit, lock));
   }
 
   /** Takes them from inside the real monitor. */
   static void takeLate(Visit visit) {
-    chooseMode(visit);
     boolean mayBeInOtherLock =
         visit.hasLockedOrReadClock || HeldMonitors.current().count() > visit.monitors;
     Predicate<Handle> attempt =
         lock -> mayBeInOtherLock ? unlessDeadlocked(visit, lock) : patiently(visit, lock);
     visit.door().ask(visit, () -> take(visit, attempt));
-  }
-
-  private static void chooseMode(Visit visit) {
-    boolean onlyReads =
-        visit.isMostlyLocal()
-            && !visit.isGivenSharedData
-            && !Habit.of(visit).writes
-            && !SharedCode.mayWriteIn(visit.statement, visit.owner);
-    visit.mode = onlyReads ? Mode.READ : Mode.WRITE;
-    visit.writesBefore = visit.strand.work().writes();
-  }
-
-  /** Takes them from inside an explicit lock, unless the attempt gives up. */
-  static boolean tryLate(Visit visit, BiPredicate<Strand, Handle> attempt) {
-    visit.door().ask(visit, () -> take(visit, attempt));
-    return visit.hasLocks();
-  }
-
-  static boolean take(Visit visit, BiPredicate<Strand, Handle> attempt) {
-    return take(visit, lock -> attempt.test(visit.holder, lock));
   }
 
   private static boolean take(Visit visit, Predicate<Handle> attempt) {
@@ -111,16 +85,7 @@ final class VisitLocks {
   }
 
   private static boolean patiently(Visit visit, Handle lock) {
-    if (visit.mode == Mode.WRITE) {
-      Shared.node().acquireMonitor(visit.holder, lock);
-      return true;
-    }
-    visit.holder.takesProgramsLock();
-    try {
-      Shared.node().acquire(visit.holder, lock, Mode.READ);
-    } finally {
-      visit.holder.tookProgramsLock();
-    }
+    Shared.node().acquireMonitor(visit.holder, lock);
     return true;
   }
 
@@ -135,7 +100,7 @@ final class VisitLocks {
     Node node = Shared.node();
     long limitNanos = node.timeLimit().toNanos();
     TimedCalls.Work<Boolean, InterruptedException> attempt =
-        () -> node.acquire(visit.holder, lock, visit.mode, limitNanos);
+        () -> node.acquire(visit.holder, lock, Mode.WRITE, limitNanos);
     visit.holder.takesProgramsLock();
     try {
       while (!Boolean.TRUE.equals(TimedCalls.despiteInterrupts(attempt))) {
@@ -167,15 +132,8 @@ final class VisitLocks {
 
   private static boolean isVisited(LockInfo lock, @Nullable Visit visit) {
     return visit != null
-        && (lock.getIdentityHashCode() == System.identityHashCode(blockerOf(visit.monitor))
+        && (lock.getIdentityHashCode() == System.identityHashCode(visit.monitor)
             || isVisited(lock, visit.outer));
-  }
-
-  /** Returns what the JVM says that a monitor's or a lock's waiters wait for. */
-  private static @Nullable Object blockerOf(Object locked) {
-    return locked.getClass() == ReentrantLock.class
-        ? JdkInternals.get(locked, PrivateFields.field(ReentrantLock.class, "sync"))
-        : locked;
   }
 
   /** Leaves locks under which the thread has done nothing. */
@@ -196,10 +154,7 @@ final class VisitLocks {
   }
 
   static void release(Visit visit) {
-    if (visit.mode == Mode.READ && visit.strand.work().writes() != visit.writesBefore) {
-      Habit.of(visit).writes = true;
-    }
-    if (visit.publishes()) {
+    if (visit.isOnOwnStrand()) {
       try {
         release(visit.locks);
       } finally {

@@ -30,14 +30,10 @@
  *   <li><b>It covers</b> {@code synchronized} on the service, in code of the named packages, with
  *       {@code wait} and {@code notify}. It also covers the locks that are in the service's fields
  *       as it is named: a plain {@code Object}, an array of those, any other array or collection,
- *       or an object of your own classes. A {@code ReentrantLock} there is covered too, with its
- *       conditions.
- *   <li><b>Statics need no naming.</b> The same rules hold for the monitor of each of your classes,
- *       and so for {@code static synchronized}. They hold for such a lock in a {@code static final}
- *       field, and for those in its fields if it is a singleton of yours. A field that is not final
- *       counts if its type is {@code Object} or a lock's, and the class's initializer sets it.
- *   <li><b>It does not cover</b> a read-write lock, a semaphore, or a lock that is made later, as
- *       in a map of locks. Those are unshared. The service's fields stay on their node too.
+ *       or an object of your own classes.
+ *   <li><b>It does not cover</b> a {@code static synchronized} method, a lock in a static field, a
+ *       {@code ReentrantLock}, or a lock that the service makes later, as in a map of locks. Those
+ *       are unshared. The service's fields stay on their node too.
  *   <li><b>A thread takes the shared lock as it first uses shared data</b> in there, and keeps it
  *       to the end of the block. Until then it keeps out only its own node. So a service that
  *       guards its node's state, such as a rate limiter or a local cache, waits for no other node
@@ -60,12 +56,6 @@
  *       reads a setting, read that before it.
  *   <li><b>{@code notify} wakes</b> its own node's waiters, and those of other nodes that have used
  *       shared data in their block.
- *   <li><b>At a static's monitor or a {@code ReentrantLock}, a block that only reads</b> shared
- *       data waits only for other nodes' writers. Its code must show that: no callback, no abstract
- *       method, and no shared collection, array or atomic. If it writes even so, as through
- *       reflection, that first write is judged as under an unshared lock.
- *   <li><b>{@code tryLock}</b> fails for another node's holder if its block may go on to use shared
- *       data. {@code isLocked} and the like tell only of this node.
  *   <li><b>In a snapshot</b> the monitor keeps out other nodes too, but {@code notify} wakes only
  *       its own node. The snapshot still reads its one moment.
  *   <li><b>A <code>&#64;Delegated</code> method</b> that needs the shared lock runs on its caller's
@@ -81,8 +71,7 @@
  * monitor can deadlock with a request on any node, until the job gets {@code SessionBusyException}.
  *
  * <p>If each node must be inside a bean's monitor at once, as in a loop that uses shared data and
- * never ends, list the bean in {@code oneheap.beans.local-monitors}. In place of such a static
- * lock, use a {@code Semaphore} with one permit.
+ * never ends, list the bean in {@code oneheap.beans.local-monitors}.
  */
 @NullMarked
 package io.oneheap.runtime.monitors;

@@ -60,9 +60,6 @@ public final class HeldMonitors {
   /** The stay in the innermost monitor that has a name. Only the owner uses it. */
   public @Nullable Object visit;
 
-  /** The statement that is about to take an explicit lock, if that is known. Likewise. */
-  public String locking = "";
-
   private static HeldMonitors enrol() {
     HeldMonitors monitors = new HeldMonitors();
     synchronized (Sharing.LOCK) {
@@ -246,6 +243,7 @@ public final class HeldMonitors {
   /** Returns a sentence on the monitor that the program may have taken for a shared lock. */
   String describe() {
     return Optional.ofNullable(depth > 0 ? stack[depth - 1] : null)
+        .or(HeldMonitors::lockedClass)
         .map(
             monitor ->
                 " It holds the monitor of " + describe(monitor) + ", which is local to this node.")
@@ -256,5 +254,16 @@ public final class HeldMonitors {
     return monitor instanceof Class<?> type
         ? "the class " + type.getName()
         : "an unshared " + monitor.getClass().getTypeName();
+  }
+
+  /** Finds a static synchronized method, which is not woven. */
+  private static Optional<Class<?>> lockedClass() {
+    return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+        .walk(
+            frames ->
+                frames
+                    .<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
+                    .filter(Thread::holdsLock)
+                    .findFirst());
   }
 }

@@ -1,11 +1,9 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.runtime.jvm.HashHeaders;
-import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -22,12 +20,6 @@ public final class MonitorNames {
 
   /** Added to {@link #VALUES} where a value may be one of several copies. See {@link #isCopy}. */
   public static final int COPIES = 4;
-
-  /** The sort of one of the program's classes, and of the locks in its static fields. */
-  public static final int STATICS = 8;
-
-  /** Every sort of name. */
-  public static final int ANY = VALUES | SERVICES | STATICS;
 
   /**
    * The names that an object has been given, of these sorts, in their natural order.
@@ -66,30 +58,7 @@ public final class MonitorNames {
         }
       };
 
-  /** A library's class has none, since its monitor guards the library's own state. */
-  private static final ClassValue<List<String>> OF_CLASS =
-      new ClassValue<>() {
-        @Override
-        protected List<String> computeValue(Class<?> type) {
-          Installation agent = Installation.get();
-          return !agent.packages().contain(type)
-              ? List.of()
-              : Stream.of(type.getName(), agent.renames().ofType(type.getName()))
-                  .map(name -> "the class " + name)
-                  .distinct()
-                  .sorted()
-                  .toList();
-        }
-      };
-
-  private static volatile boolean namesExplicitLock;
-
   private MonitorNames() {}
-
-  /** Tells whether any {@code ReentrantLock} has a name. That goes to the JDK's lock behind it. */
-  public static boolean namesExplicitLock() {
-    return namesExplicitLock;
-  }
 
   /**
    * Takes what {@link StandIns#monitorOf} gives, and tells whether it has a name of these sorts.
@@ -104,9 +73,6 @@ public final class MonitorNames {
       }
       type.isNoValue = true;
     }
-    if (monitor instanceof Class<?> locked) {
-      return (sorts & STATICS) != 0 && !OF_CLASS.get(locked).isEmpty();
-    }
     Name name = type.hasGivenNames && mayHaveName(monitor) ? GIVEN.get(monitor) : null;
     return name != null && (sorts & name.sorts) != 0;
   }
@@ -115,8 +81,6 @@ public final class MonitorNames {
   public static List<String> of(Object monitor) {
     if (monitor instanceof Enum<?> constant) {
       return List.of(constant.getDeclaringClass().getName() + "." + constant.name());
-    } else if (monitor instanceof Class<?> type) {
-      return OF_CLASS.get(type);
     }
     return isValue(monitor)
         ? List.of("the " + monitor.getClass().getSimpleName() + " " + monitor)
@@ -165,8 +129,7 @@ public final class MonitorNames {
   /** Every node has a service under its own names, so it drops those that fields have given it. */
   static void giveToService(Object service, String name) {
     change(
-        service,
-        old -> (old.isOwn || (old.sorts & VALUES) != 0 ? own(old) : OWN).with(SERVICES, name));
+        service, old -> (old.isOwn || old.sorts != SERVICES ? own(old) : OWN).with(SERVICES, name));
   }
 
   private static Name own(Name name) {
@@ -174,11 +137,8 @@ public final class MonitorNames {
   }
 
   /** Nodes may lack some of the services that have a part, so it keeps the names of all. */
-  static void giveToPart(Object part, int sort, String name) {
-    change(part, old -> old.isOwn ? old : old.with(sort, name));
-    if (part instanceof ReentrantLock) {
-      namesExplicitLock = true;
-    }
+  static void giveToPart(Object part, String name) {
+    change(part, old -> old.isOwn ? old : old.with(SERVICES, name));
   }
 
   static void withhold(Object object) {

@@ -1,12 +1,8 @@
 package io.oneheap.runtime.sharing;
 
-import static io.oneheap.runtime.sharing.MonitorNames.SERVICES;
-import static io.oneheap.runtime.sharing.MonitorNames.STATICS;
-
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.Renames;
-import io.oneheap.runtime.spi.HasJdkTwin;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Collection;
@@ -14,15 +10,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.WeakHashMap;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Gives {@link MonitorNames} to a service, to what a static field holds, and to the locks in their
- * fields. Not for programs.
- */
+/** Gives {@link MonitorNames} to a service, and to the locks in its fields. Not for programs. */
 public final class Services {
   private static final Set<Class<?>> CLASSES =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
@@ -32,48 +23,20 @@ public final class Services {
   /** Does nothing for a shared object, or a library's that can be no lock of the program's. */
   public static void add(String name, Object service) {
     if (!isProgramsOwn(service.getClass()) || Shared.handleOf(service) != null) {
-      addPart(name, SERVICES, service);
+      addPart(name, service);
       return;
     }
     SharedCode.meetFieldsOf(service);
     CLASSES.add(service.getClass());
     StoredServices.expect(service.getClass());
     MonitorNames.giveToService(service, name);
-    addFields(name, SERVICES, service);
-  }
-
-  /** Precedes a static initializer's store. An object of the program's may be a singleton. */
-  @SuppressWarnings("EmptyCatch")
-  public static void addStatic(@Nullable Object value, Class<?> declarer, String field) {
-    if (value == null || !Installation.exists() || !mayBeLock(value) || !isProgramsOwn(declarer)) {
-      return;
-    }
-    String first = Installation.get().renames().ofStaticField(declarer, field).replace('#', '.');
-    for (String name : new TreeSet<>(List.of(declarer.getName() + "." + field, first))) {
-      if (!(value instanceof Enum)) { // It has that name already.
-        addPart(name, STATICS, value);
-      }
-      try {
-        if (!value.getClass().isHidden()
-            && !value.getClass().isRecord()
-            && Shared.handleOf(value) == null) {
-          SharedCode.meetFieldsOf(value);
-          addFields(name, STATICS, value);
-        }
-      } catch (LinkageError e) {
-        // A field's class is optional, and missing.
-      }
-    }
-  }
-
-  private static void addFields(String name, int sort, Object service) {
     Renames renames = Installation.get().renames();
     for (Class<?> type = service.getClass(); isProgramsOwn(type); type = type.getSuperclass()) {
       for (Field field : type.getDeclaredFields()) {
         if (!Modifier.isStatic(field.getModifiers())
             && !field.isSynthetic()
             && !field.getType().isPrimitive()) {
-          addField(name, sort, field, JdkInternals.get(service, field), renames);
+          addField(name, field, JdkInternals.get(service, field), renames);
         }
       }
     }
@@ -89,37 +52,26 @@ public final class Services {
   }
 
   private static void addField(
-      String service, int sort, Field field, @Nullable Object part, Renames renames) {
-    addPart(service + "." + field.getName(), sort, part);
+      String service, Field field, @Nullable Object part, Renames renames) {
+    addPart(service + "." + field.getName(), part);
     String first = renames.ofMember(field.getDeclaringClass(), field.getName());
     if (first != null) {
-      addPart(service + "." + first, sort, part);
+      addPart(service + "." + first, part);
     }
   }
 
-  private static void addPart(String name, int sort, @Nullable Object part) {
+  private static void addPart(String name, @Nullable Object part) {
     if (part == null || !mayBeLock(part) || Shared.handleOf(part) != null) {
       return;
     }
-    Object plainLock = plainLockOf(part);
-    MonitorNames.giveToPart(part, sort, name);
-    if (plainLock != null) {
-      MonitorNames.giveToPart(plainLock, sort, name + ".lock()");
-    }
+    MonitorNames.giveToPart(part, name);
     if (part instanceof Object[] stripes) {
       for (int i = 0; i < stripes.length; i++) {
-        if (stripes[i] != null
-            && (stripes[i].getClass() == Object.class || plainLockOf(stripes[i]) != null)) {
-          addPart(name + "[" + i + "]", sort, stripes[i]);
+        if (stripes[i] != null && stripes[i].getClass() == Object.class) {
+          addPart(name + "[" + i + "]", stripes[i]);
         }
       }
     }
-  }
-
-  private static @Nullable Object plainLockOf(Object part) {
-    return part instanceof ReentrantLock && part instanceof HasJdkTwin lock
-        ? lock.oneheapJdkTwin()
-        : null;
   }
 
   /** Any other object, such as a stream or a connection, is locked for its own sake. */
@@ -128,7 +80,6 @@ public final class Services {
         || part.getClass().isArray()
         || part instanceof Collection
         || part instanceof Map
-        || plainLockOf(part) != null
         || isProgramsOwn(part.getClass());
   }
 

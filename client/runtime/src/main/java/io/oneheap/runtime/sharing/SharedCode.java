@@ -40,8 +40,6 @@ public final class SharedCode {
 
   private static final Map<String, Verdict> VERDICTS = new ConcurrentHashMap<>();
 
-  private static final Map<String, Verdict> WRITES = new ConcurrentHashMap<>();
-
   private record Verdict(
       boolean mayUse, int news, Set<String> classes, Set<String> fields, Set<String> statics) {
     /** Judges again, with what the node has learnt. */
@@ -60,35 +58,22 @@ public final class SharedCode {
 
   /** Takes a statement as {@link BlockCode} names it, and its {@code this}. */
   public static boolean followsLockOrClockIn(String statement, Object owner) {
-    return judge(statement, owner, false);
-  }
-
-  /** Takes the same. Returns false if its code shows that it changes nothing shared. */
-  public static boolean mayWriteIn(String statement, Object owner) {
-    return judge(statement, owner, true);
-  }
-
-  private static boolean judge(String statement, Object owner, boolean seeksWrites) {
-    if (statement.isEmpty()) {
-      return seeksWrites; // A library has taken the lock.
-    }
-    Map<String, Verdict> all = seeksWrites ? WRITES : VERDICTS;
-    Verdict verdict = all.get(statement);
+    Verdict verdict = VERDICTS.get(statement);
     if (verdict == null || (!verdict.mayUse && verdict.news != NEWS.get())) {
-      verdict = (verdict == null ? read(statement, owner, seeksWrites) : verdict).now();
-      all.put(statement, verdict);
+      verdict = (verdict == null ? read(statement, owner) : verdict).now();
+      VERDICTS.put(statement, verdict);
     }
     return verdict.mayUse;
   }
 
-  private static Verdict read(String statement, Object owner, boolean seeksWrites) {
+  private static Verdict read(String statement, Object owner) {
     try {
       meetFieldsOf(owner);
-      BlockCode code = BlockCode.of(statement, Services.classes(), seeksWrites);
+      BlockCode code = BlockCode.of(statement, Services.classes());
       return new Verdict(
           code.reachesOut(), 0, code.classes, code.containerFields, code.staticFields);
     } catch (UnshareableException | UncheckedIOException | LinkageError cannotTell) {
-      return new Verdict(seeksWrites, 0, Set.of(), Set.of(), Set.of());
+      return new Verdict(false, 0, Set.of(), Set.of(), Set.of());
     }
   }
 

@@ -126,7 +126,6 @@ public final class StaticConstants implements ValueKind, Catalog {
       ConstantValues.note(value, declarer, field);
       noteField(value, declarer, field);
     }
-    Services.addStatic(value, declarer, field);
     // A value keeps the first name that it gets.
     StaticValues.note(value, declarer, field);
     new StaticTables(declarer, field).note(value);

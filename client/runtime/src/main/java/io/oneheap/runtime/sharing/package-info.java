@@ -96,11 +96,14 @@
  *
  * <p>For the middle three rows, the lock is taken at the first use of shared data, as a service's
  * is. A string, a large box or a time that has been in the heap takes it at once, unless the
- * statement calls {@code intern()} or names a literal or a static field. These take only their
- * node's monitor, and so does any block on the same value inside them:
+ * statement calls {@code intern()}. These take only their node's monitor, and so does any block on
+ * the same value inside them:
  *
  * <ul>
+ *   <li>A statement that names a literal or a static field, as {@code synchronized (Status.OPEN)}
+ *       does, since statics are per node.
  *   <li>A statement outside the named packages, or one that begins before the node has joined.
+ *   <li>A statement inside a <code>&#64;Delegated</code> method.
  * </ul>
  *
  * <h2>Static constants</h2>

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.BatchRefusedException;
 import io.oneheap.junit.TestNode;
-import io.oneheap.systemtests.harness.LocalMonitors;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -41,7 +40,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 abstract class RivalSales {
   static final String SAVED = "saved";
   static final String REFUSED = "An unshared lock";
-  static final Object SERVICE = LocalMonitors.create();
+  static final Object SERVICE = new Object();
   private static final Semaphore HAS_READ = new Semaphore(0);
   private static final Semaphore RIVAL_IS_DONE = new Semaphore(0);
 

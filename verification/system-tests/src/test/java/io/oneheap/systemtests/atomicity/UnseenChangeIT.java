@@ -7,7 +7,6 @@ import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
-import io.oneheap.systemtests.harness.LocalMonitors;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.Serializable;
 import java.time.Duration;
@@ -139,15 +138,13 @@ class UnseenChangeIT {
     }
 
     private static void inMonitor(Runnable work) {
-      synchronized (LocalMonitors.create()) {
+      synchronized (MONITOR) {
         work.run();
       }
     }
 
-    private static void inClass(Runnable work) {
-      synchronized (StringBuilder.class) {
-        work.run();
-      }
+    private static synchronized void inClass(Runnable work) {
+      work.run();
     }
 
     private static void inExplicit(Runnable work) {

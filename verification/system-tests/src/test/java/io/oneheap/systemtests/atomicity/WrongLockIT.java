@@ -7,7 +7,6 @@ import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
-import io.oneheap.systemtests.harness.LocalMonitors;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,7 +28,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class WrongLockIT {
   private static final int THREADS = 4;
   private static final int ROUNDS = 50;
-  private static final Object CONTROLLER = LocalMonitors.create();
+  private static final Object CONTROLLER = new Object();
 
   @RegisterExtension static final TestCluster cluster = new TestCluster();
   private static TestNode one;

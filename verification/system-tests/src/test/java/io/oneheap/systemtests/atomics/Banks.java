@@ -1,6 +1,5 @@
 package io.oneheap.systemtests.atomics;
 
-import io.oneheap.systemtests.harness.LocalMonitors;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.Serializable;
@@ -35,7 +34,7 @@ final class Banks {
   private static final Map<Integer, Integer> CACHE = new ConcurrentHashMap<>();
   private static final AtomicInteger LOCAL_COUNT = new AtomicInteger();
   private static final Set<Integer> SEEN = Collections.newSetFromMap(new ConcurrentHashMap<>());
-  static final Object LOCAL_MONITOR = LocalMonitors.create();
+  static final Object LOCAL_MONITOR = new Object();
 
   static final class Bank {
     int from = 100;

@@ -16,7 +16,6 @@ import io.oneheap.UnshareableException;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
-import io.oneheap.systemtests.harness.LocalMonitors;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.Serializable;
 import java.time.Duration;
@@ -180,7 +179,7 @@ class CacheIT {
           Map<Integer, Integer> cache = heap.cache(name, HOUR, 10);
           AtomicInteger step = heap.root(name, AtomicInteger::new);
           cache.put(0, 1);
-          synchronized (LocalMonitors.create()) {
+          synchronized (CacheIT.class) {
             int seen = cache.get(0);
             step.incrementAndGet();
             until(() -> step.get() == 2);

@@ -10,7 +10,6 @@ import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
-import io.oneheap.systemtests.harness.LocalMonitors;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.time.Duration;
 import java.util.Arrays;
@@ -86,7 +85,7 @@ class LikeAMapIT {
               Map<Integer, Integer> cache = cache(heap, call);
               AtomicInteger step = step(heap, call);
               cache.put(0, 1);
-              synchronized (LocalMonitors.create()) {
+              synchronized (LikeAMapIT.class) {
                 int next = cache.get(0) + 1;
                 step.incrementAndGet();
                 until(() -> step.get() == 2);

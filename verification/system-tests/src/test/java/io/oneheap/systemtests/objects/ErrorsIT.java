@@ -28,10 +28,8 @@ class ErrorsIT extends TwoNodes {
         });
   }
 
-  static void writeUnderTheClassMonitor(Box box) {
-    synchronized (StringBuilder.class) {
-      box.count++;
-    }
+  static synchronized void writeUnderTheClassMonitor(Box box) {
+    box.count++;
   }
 
   @Test
@@ -41,7 +39,7 @@ class ErrorsIT extends TwoNodes {
         bob,
         box -> {
           assertThatThrownBy(() -> writeUnderTheClassMonitor(box))
-              .hasMessageContaining("the class java.lang.StringBuilder");
+              .hasMessageContaining("the class " + ErrorsIT.class.getName());
           synchronized (new StringBuilder()) {
             assertThatThrownBy(() -> box.count++)
                 .hasMessageContaining("an unshared java.lang.StringBuilder");

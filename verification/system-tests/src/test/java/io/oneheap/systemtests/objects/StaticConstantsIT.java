@@ -3,6 +3,7 @@ package io.oneheap.systemtests.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
 import java.math.BigDecimal;
@@ -129,17 +130,17 @@ class StaticConstantsIT extends TwoNodes {
   }
 
   @Test
-  void aConstantThatGoesByNameIsASharedLock() {
+  void aConstantThatGoesByNameIsASharedLock_unlessTheStatementNamesItsField() {
     share(() -> new Box(Money.ZERO))
         .on(
             bob,
             box -> {
               Object constant = box.value;
               synchronized (Money.ZERO) {
-                assertThat(++box.count).isOne();
+                assertThatThrownBy(() -> box.count++).isInstanceOf(UnlockedWriteException.class);
               }
               synchronized (constant) {
-                assertThat(++box.count).isEqualTo(2);
+                assertThat(++box.count).isOne();
               }
             });
   }

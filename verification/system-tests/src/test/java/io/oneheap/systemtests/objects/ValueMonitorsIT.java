@@ -180,7 +180,7 @@ class ValueMonitorsIT extends TwoNodes {
   }
 
   @Test
-  void aLiteralThatGuardsNothingSharedKeepsOutNoOtherNode_thoughItsTextIsStored() {
+  void aNodesOwnLiteralKeepsOutNoOtherNode_thoughItsTextIsStored() {
     File flag = new File(directory, "both were inside");
     Pending<Void> working =
         alice.start(
@@ -196,9 +196,8 @@ class ValueMonitorsIT extends TwoNodes {
           heap.root("role", AtomicReference<String>::new).set(WORKER);
           assertThat(Await.within(LIMIT, heap.root("works", AtomicBoolean::new)::get)).isTrue();
           synchronized (WORKER) {
-            assertThat(Thread.holdsLock(WORKER)).isTrue();
+            Files.createFile(flag.toPath());
           }
-          Files.createFile(flag.toPath());
         });
     working.get();
   }

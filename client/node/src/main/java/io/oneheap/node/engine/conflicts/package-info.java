@@ -86,7 +86,7 @@
  *
  * <table>
  * <tr><th>Unshared lock <th>Notes
- * <tr><td>A monitor
+ * <tr><td>A monitor or a class's lock
  *     <td>In a library, {@code synchronized} on itself counts only where that method runs a
  *         function, such as a {@code Runnable} or a {@code Supplier}
  * <tr><td>A {@code ReentrantLock}, a write lock or a {@code StampedLock}
