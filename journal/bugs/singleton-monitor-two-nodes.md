@@ -1,6 +1,6 @@
 # Updates under a service's own monitor were lost on two nodes
 
-Fixed for Spring's singletons and for named services, by [a shared lock](#a-shared-lock-by-the-services-name), and then [for statics and their `ReentrantLock`s](../decisions/static-locks.md). The rest of this entry is about the checks, which still guard every other unshared lock.
+Fixed for Spring's singletons and for named services, by [a shared lock](#a-shared-lock-by-the-services-name). [The same for statics and `ReentrantLock`s](../decisions/static-locks.md) was built, and removed. The rest of this entry is about the checks, which still guard every other unshared lock.
 
 Those are complete but for writes that rest on other data, and together with `early-read-of-old-version`. Where threads are kept apart with no lock, no fix is possible.
 [A later rule](../decisions/rule-unshared-locks.md) covers executors with one thread, atomic bodies and every spelling of a limit.

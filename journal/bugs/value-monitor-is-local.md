@@ -41,4 +41,4 @@ So these monitors too [take their lock at the first use of shared data](singleto
 
 ## Literals and static fields
 
-These statements now [take the late lock too](../decisions/static-locks.md). An `Optional`, a `List.of` and a statement in a library are left, and were not tried.
+[The late lock for these statements](../decisions/static-locks.md) was built, and removed with that for statics. An `Optional`, a `List.of` and a statement in a library were not tried.
