@@ -19,7 +19,9 @@ A shipped body goes back to its caller instead, and runs again there. An executo
 
 A skip list has one lock and many ways to be read, so the body keeps the versions and keys that it has read, and the write compares its own key. A copy-on-write list does the same.
 
-**Cost.** A digest of each value that a body reads from a concurrent map, an atomic or a volatile field, and 16 to 32 bytes for it until the body ends. Outside a body, each such call tests one field.
+A concurrent map is judged by key too. Comparing whole buckets refused keys that only had one hash code. Keeping versions, as for a skip list, was weighed and not built: a walk would keep every bucket in memory. So a walk keeps digests.
+
+**Cost.** A digest of each value that a body reads from a concurrent map, an atomic or a volatile field, and 16 to 32 bytes for it until the body ends. A map's key costs a note more, and is kept itself. Outside a body, each such call tests one field.
 Bodies that race are refused, also where the race was harmless, as with two that cache one value. A slow body on a busy key may be refused every time, so the exception names `merge` and a common lock.
 
 **Test.** `BodyOverwritesIT`.

@@ -8,43 +8,36 @@ import static check.Kit.say;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 
-/** A body reads a map, another thread changes a key, and the body then overwrites that key. */
+/** A body reads a value, another thread changes it, and the body then overwrites it. */
 public class Overwrites {
   public static void main(String[] args) {
     Kit.main(() -> run(args[0].equals("control")));
   }
 
   static void run(boolean isControl) throws Exception {
-    Map<String, String> sold =
-        isControl
-            ? root("sorted", ConcurrentSkipListMap::new)
-            : root("sold", ConcurrentHashMap::new);
-    sold.put("seat 1", "Ann");
-    race(
-        "a put of a key that a walk found free is refused",
-        () -> new HashSet<>(sold.keySet()).contains("seat 2"),
-        () -> sold.put("seat 2", "Bob"),
-        () -> sold.put("seat 2", "Cy"));
+    if (isControl) {
+      AtomicLong sold = root("number", AtomicLong::new);
+      race("a set over a change is refused", sold::get, sold::incrementAndGet, () -> sold.set(0));
+    } else {
+      LongAdder sold = root("adder", LongAdder::new);
+      race("a reset over an addition is refused", sold::sum, sold::increment, sold::reset);
+    }
     Map<String, Integer> fares =
         isControl
             ? root("fares", ConcurrentHashMap::new)
             : Heap.connect().cache("cached fares", Duration.ofHours(1), 1000);
-    fares.putAll(Map.of("day", 1, "night", 1));
-    race(
-        "a replace over a changed value is refused",
-        () -> fares.get("day"),
-        () -> fares.put("day", 5),
-        () -> fares.replace("day", 2));
+    fares.put("night", 1);
     race(
         "a put over a removal is refused",
-        () -> fares.get("night"),
+        () -> new HashMap<>(fares),
         () -> fares.remove("night"),
         () -> fares.put("night", 2));
   }

@@ -30,9 +30,6 @@ public final class BodyReads {
     /** Set if this has replaced a read of another value. It then counts only inside this lock. */
     @Nullable Handle under;
 
-    /** Set if the body has removed a changed value without seeing it. */
-    boolean isDropped;
-
     Read(long digest, int writeLocks) {
       this.digest = digest;
       this.writeLocks = writeLocks;
@@ -42,6 +39,7 @@ public final class BodyReads {
   private final Strand strand;
   private @Nullable Long2ObjectMap<Read> reads;
   private @Nullable Map<Handle, EntryReads> collections;
+  private @Nullable KeyReads keys;
 
   /** The digests that its tasks have first seen, by place. Null until it hands one over. */
   private @Nullable Map<Long, Long> ofTasks;
@@ -54,6 +52,7 @@ public final class BodyReads {
   void openToTasks() {
     if (ofTasks == null) {
       ofTasks = new ConcurrentHashMap<>();
+      keys = keys();
       collections = collections != null ? collections : new ConcurrentHashMap<>();
     }
   }
@@ -131,23 +130,14 @@ public final class BodyReads {
     return read != null && (read.digest != digest || (read.under != null && !isInside(read.under)));
   }
 
-  /** Notes that the body removes a place's changed value, without seeing it. */
-  public void dropped(long id, int slot) {
-    requireNonNull(readOf(id, slot)).isDropped = true;
+  /** A task finds this made already. */
+  public KeyReads keys() {
+    keys = keys != null ? keys : new KeyReads();
+    return keys;
   }
 
-  public boolean hasDropped(long id, int slot) {
-    Read read = readOf(id, slot);
-    return read != null && read.isDropped;
-  }
-
-  public void forget(long id, int slot) {
-    if (reads != null) {
-      reads.remove(placeOf(id, slot));
-    }
-    if (ofTasks != null) {
-      ofTasks.remove(placeOf(id, slot));
-    }
+  public int writeLocks() {
+    return strand.holds.writeCount();
   }
 
   /** A task's read counts as one that came before all the body's locks. */

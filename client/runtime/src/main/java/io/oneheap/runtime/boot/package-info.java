@@ -28,8 +28,9 @@
  *       got the value by changing it, as by {@code remove}. After a removal whose result is unused,
  *       any store there throws. If the body takes a further shared lock and gets the value again,
  *       that read counts instead while it is inside the lock.
- *   <li>In a skip list, a size, a walk or a search for a neighbour also counts as a read of which
- *       keys there are. A walk or a search of a copy-on-write list reads all its elements.
+ *   <li>A walk of a concurrent map also counts as a read of which keys there are. In a skip list,
+ *       so does a size or a search for a neighbour. A walk or a search of a copy-on-write list
+ *       reads all its elements. In a cache, an entry's expiry is no change, but its eviction is.
  *   <li>A body that keeps a read lock may go on to take its write lock, and passes the writers that
  *       wait. It cannot pass another call of {@code atomically} that lists the lock or does the
  *       same, nor a writer of release 0.2.0 or older. It then throws {@code UnshareableException}

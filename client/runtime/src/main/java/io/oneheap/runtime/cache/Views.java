@@ -7,6 +7,7 @@ import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.LateSpliterators;
 import io.oneheap.runtime.collections.contents.ManySaves;
 import io.oneheap.runtime.coordination.HeapClock;
+import io.oneheap.runtime.sharing.BodyOverwrites;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.stored.Cached;
 import java.util.AbstractCollection;
@@ -63,18 +64,25 @@ final class Views<K, V> {
     /** One call shows the cache as of its start. A program's iterator shows nothing expired. */
     private final boolean isOneCall;
 
-    Walk(BiFunction<K, V, E> element, boolean isOneCall) {
+    /** Set if an atomic body walks only the keys. It has then read no value. */
+    private final boolean hidesValues;
+
+    Walk(View<E> view, boolean isOneCall) {
       this.isOneCall = isOneCall;
-      this.element = element;
+      element = view.element;
+      hidesValues = view instanceof Views<?, ?>.Keys && BodyOverwrites.isInBody();
     }
 
     @Override
     public boolean hasNext() {
       while (next == null && all.hasNext()) {
-        Map.Entry<K, Cached<V>> entry = all.next();
+        Map.Entry<K, Cached<V>> entry =
+            hidesValues ? BodyOverwrites.unnoted(all::next) : all.next();
         V value = entry.getValue().valueAt(startNanos);
         if (value != null && !isOneCall && entry.getValue().hasExpired(HeapClock.nanos())) {
           value = cache.get(entry.getKey()); // It may have been renewed since its page was read.
+        } else if (value == null && hidesValues) {
+          value = cache.get(entry.getKey()); // Notes that the body finds this key absent.
         }
         next = value == null ? null : Map.entry(entry.getKey(), value);
       }
@@ -111,7 +119,7 @@ final class Views<K, V> {
         new AbstractCollection<>() {
           @Override
           public Iterator<E> iterator() {
-            return new Walk<>(element, true);
+            return new Walk<>(View.this, true);
           }
 
           /** Only a hint for {@code toArray}, which would otherwise walk twice. */
@@ -127,7 +135,7 @@ final class Views<K, V> {
 
     @Override
     public Iterator<E> iterator() {
-      return new Walk<>(element, false);
+      return new Walk<>(this, false);
     }
 
     @Override

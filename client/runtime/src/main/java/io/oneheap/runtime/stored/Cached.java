@@ -54,6 +54,10 @@ public final class Cached<V> {
     return nowNanos >= expiresNanos;
   }
 
+  public long expiresNanos() {
+    return expiresNanos;
+  }
+
   public long writtenNanos() {
     return writtenNanos;
   }

@@ -6,16 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
+import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.Serializable;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -45,7 +51,30 @@ class BodyOverwritesIT {
     int sold;
   }
 
+  /** All seats have one hash code, and so one bucket. */
+  static final class Seat {
+    final int number;
+
+    Seat(int number) {
+      this.number = number;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Seat seat && seat.number == number;
+    }
+
+    @Override
+    public int hashCode() {
+      return 7;
+    }
+  }
+
   static final class Points implements Cloneable {
+    final String id = UUID.randomUUID().toString();
+    final Map<Seat, Integer> seats = new ConcurrentHashMap<>(Map.of(new Seat(1), 0));
+    final Set<String> hashedTags = ConcurrentHashMap.newKeySet();
+    final Set<String> sortedTags = new ConcurrentSkipListSet<>();
     final Train east = new Train();
     final Train west = new Train();
     final Map<String, Integer> hashed = new ConcurrentHashMap<>(Map.of("pat", 0));
@@ -57,6 +86,14 @@ class BodyOverwritesIT {
     volatile int neighbour;
     final Lock lock = new ReentrantLock();
     final ReadWriteLock readWrite = new ReentrantReadWriteLock();
+
+    int seat(int number) {
+      return seats.getOrDefault(new Seat(number), 0);
+    }
+
+    int cached() {
+      return cache().getOrDefault(id, 0);
+    }
 
     Points copy() {
       try {
@@ -160,6 +197,21 @@ class BodyOverwritesIT {
     SKIP_LIST_READ_BY_A_TASK(
         it -> supplyAsync(() -> it.sorted.get("pat")).join(),
         (it, value) -> it.sorted.put("pat", value)),
+    NEW_KEY_AFTER_A_WALK_OF_KEYS(
+        it -> new HashSet<>(it.hashed.keySet()).contains("sam") ? it.hashed.get("sam") : 0,
+        (it, value) -> it.hashed.put("sam", value)),
+    NEW_KEY_AFTER_A_COPY(
+        it -> new HashMap<>(it.hashed).getOrDefault("sam", 0),
+        (it, value) -> it.hashed.put("sam", value)),
+    SEAT(it -> it.seat(1), (it, value) -> it.seats.put(new Seat(1), value)),
+    NEW_SEAT(it -> it.seat(2), (it, value) -> it.seats.put(new Seat(2), value)),
+    SEAT_AFTER_ANOTHER_OF_ITS_BUCKET(
+        it -> it.seat(3) + it.seat(1),
+        (it, value) -> {
+          it.seats.put(new Seat(3), 0);
+          it.seats.put(new Seat(1), value);
+        }),
+    CACHE(Points::cached, (it, value) -> cache().put(it.id, value)),
     UNUSED_SWAP(it -> it.number.get(), (it, value) -> it.number.getAndSet(value)),
     BLIND_UPDATE(it -> it.number.get(), (it, value) -> it.number.updateAndGet(old -> value)),
     VOLATILE_READ_BY_A_TASK(
@@ -176,6 +228,10 @@ class BodyOverwritesIT {
       this.read = read;
       this.write = write;
     }
+  }
+
+  private static Map<String, Integer> cache() {
+    return Heap.connect().cache("points", Duration.ofHours(1), 1000);
   }
 
   private static void removeAndPut(Map<String, Integer> map, int value) {
@@ -196,6 +252,7 @@ class BodyOverwritesIT {
     PUT_AFTER_A_REMOVAL(
         Plain.PUT, 11, (it, any) -> it.hashed.put("pat", it.hashed.remove("pat") + 1)),
     OTHER_KEY(Plain.PUT, 10, (it, value) -> it.hashed.put("sam", value)),
+    OTHER_SEAT(Plain.SEAT, 10, (it, value) -> it.seats.put(new Seat(2), value)),
     SKIP_LIST_MERGE(Plain.SKIP_LIST, 11, (it, any) -> it.sorted.merge("pat", 1, Integer::sum)),
     SKIP_LIST_OTHER_KEY(Plain.SKIP_LIST, 10, (it, value) -> it.sorted.put("sam", value)),
     SKIP_LIST_PUT_AFTER_A_REMOVAL(
@@ -276,6 +333,93 @@ class BodyOverwritesIT {
     assertThat(stateOf(listed, list)).containsExactly(1, 5);
   }
 
+  @Test
+  void andOneWhoseKeyOnlySharesItsBucketWithAChangedOne() {
+    Write first = Plain.SEAT.write;
+    Write second = Plain.NEW_SEAT.write;
+    Read walk = it -> it.seats.values().stream().mapToInt(value -> value).sum();
+    race(fresh(), other, second, Plain.SEAT.read, first);
+    race(fresh(), other, first, Plain.NEW_SEAT.read, second);
+    race(fresh(), other, second, Plain.SEAT.read, second);
+    race(fresh(), other, second, walk, first);
+    race(fresh(), other, first, walk, second);
+    String name = fresh();
+    Write removal = (it, any) -> it.seats.remove(new Seat(1));
+    race(name, other, removal, it -> it.seat(1) + it.seat(2), second);
+    assertThat(stateOf(name, Plain.NEW_SEAT)).containsExactly(1, 1);
+  }
+
+  @Test
+  void andASetsAddAll() {
+    List<String> tags = List.of("night", "sleeper");
+    String name = fresh();
+    race(
+        name,
+        other,
+        (it, any) -> List.of(it.hashedTags, it.sortedTags).forEach(set -> set.add("night")),
+        it -> it.hashedTags.contains("night") || it.sortedTags.contains("night") ? 1 : 0,
+        (it, any) -> List.of(it.hashedTags, it.sortedTags).forEach(set -> set.addAll(tags)));
+    other.run(
+        heap -> {
+          assertThat(points(heap, name).hashedTags).hasSameElementsAs(tags);
+          assertThat(points(heap, name).sortedTags).hasSameElementsAs(tags);
+        });
+  }
+
+  @Test
+  void andAPutInACacheAfterItsSizeOrItsKeys() {
+    for (Read look :
+        List.<Read>of(it -> cache().size(), it -> Set.copyOf(cache().keySet()).size())) {
+      String name = cachedPoints();
+      race(name, other, Plain.CACHE, look, (it, any) -> cache().put(it.id, 5));
+      assertThat(stateOf(name, Plain.CACHE)).containsExactly(1, 5);
+    }
+  }
+
+  @Test
+  void andAPutInACacheWhoseEntryHasExpiredAndBeenSwept() {
+    String name = fresh();
+    one.run(
+        heap -> {
+          Map<String, Integer> brief = heap.cache(name, Duration.ofSeconds(1), 1000);
+          Points points = points(heap, name);
+          brief.put("pat", 1);
+          heap.atomically(
+              List.of(points.east),
+              () -> {
+                int seen = brief.getOrDefault("pat", 1);
+                assertThat(Await.within(Duration.ofMinutes(2), brief::isEmpty)).isTrue();
+                Thread sweeper = new Thread(brief::clear); // It removes what a sweep would.
+                sweeper.start();
+                assertThat(Await.within(Duration.ofMinutes(2), () -> !sweeper.isAlive())).isTrue();
+                brief.put("pat", seen + 1);
+                points.east.sold++;
+              });
+        });
+    assertThat(stateOf(name, Plain.PUT)).containsExactly(1, 0);
+  }
+
+  @Test
+  void aCachesReplaceIsRefusedAndSoIsAPutOverARemoval() {
+    Write put = Plain.CACHE.write;
+    Write replace = (it, value) -> cache().replace(it.id, value);
+    Write removal = (it, any) -> cache().remove(it.id);
+    assertThatThrownBy(() -> race(cachedPoints(), other, put, Points::cached, replace))
+        .isInstanceOf(BatchRefusedException.class);
+    assertThatThrownBy(() -> race(cachedPoints(), other, removal, Points::cached, put))
+        .isInstanceOf(BatchRefusedException.class);
+  }
+
+  private static String cachedPoints() {
+    String name = fresh();
+    one.run(heap -> cache().put(points(heap, name).id, 0));
+    return name;
+  }
+
+  private static String fresh() {
+    return UUID.randomUUID().toString();
+  }
+
   enum Inner {
     MONITOR,
     LOCK,
@@ -306,6 +450,8 @@ class BodyOverwritesIT {
       names = {
         "PUT",
         "NEW_KEY",
+        "NEW_KEY_AFTER_A_COPY",
+        "SEAT",
         "SKIP_LIST",
         "COPY_ON_WRITE_LIST",
         "NUMBER",
@@ -387,6 +533,10 @@ class BodyOverwritesIT {
 
   /** The rival stores 10 between the body's read and its write. */
   private static void race(String name, TestNode rival, Plain place, Read read, Write write) {
+    race(name, rival, place.write, read, write);
+  }
+
+  private static void race(String name, TestNode rival, Write change, Read read, Write write) {
     one.run(
         heap -> {
           points(heap, name);
@@ -407,7 +557,7 @@ class BodyOverwritesIT {
                   });
             });
     one.run(heap -> hasRead.await());
-    rival.run(heap -> place.write.to(points(heap, name), 10));
+    rival.run(heap -> change.to(points(heap, name), 10));
     one.run(heap -> isChanged.countDown());
     body.get();
   }

@@ -47,7 +47,10 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
   private @Nullable LongConsumer atEnd;
   private long met;
 
-  /** Tells {@code atEnd} how many entries it has met, once the caller finds that none is left. */
+  /**
+   * Tells {@code atEnd} how many entries it has met, once the caller finds that none is left. Only
+   * the program's own walks have one.
+   */
   BucketCursor(BucketMap<K, V> map, @Nullable LongConsumer atEnd) {
     this.atEnd = atEnd;
     this.map = map;
@@ -109,8 +112,12 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
       found.fill(scanned);
       // Nothing changes until every read has succeeded, so the caller may try again.
       following = found.size() == 0 ? null : found;
+      long before = afterBucket;
       scanned.buckets().forEach(bucket -> afterBucket = bucket.id());
       morePages = scanned.more();
+      if (atEnd != null) {
+        map.overwrites.sawKeys(found, before, morePages ? afterBucket : Long.MAX_VALUE);
+      }
     }
     if (following == null && doubtful != null && !doubtful.hasDraft(0)) {
       following = doubtful;

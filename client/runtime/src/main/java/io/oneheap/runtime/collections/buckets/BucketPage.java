@@ -13,7 +13,6 @@ import io.oneheap.node.section.OwnWrites;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.sharing.Additions;
-import io.oneheap.runtime.sharing.BodyOverwrites;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
@@ -109,12 +108,12 @@ final class BucketPage {
   /** Notes that the program is given an entry's value, and returns its slot's value. */
   @Nullable Object seeValue(int index) {
     Place place = places.get(index);
-    BodyOverwrites.sawBucket(Shared.node().strand(), place.bucket.id(), place.version);
+    map.overwrites.sawValue(place.bucket, place.version, place.entry);
     Places.sawKey(place.bucket.id(), null, place.version, place.entry + VALUE);
     return stored(index, VALUE);
   }
 
-  private @Nullable Object stored(int index, int part) {
+  @Nullable Object stored(int index, int part) {
     Place place = places.get(index);
     return place.version.get(place.entry + part);
   }

@@ -12,11 +12,11 @@ import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.collections.buckets.Removals.Removal;
 import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.ManySaves;
 import io.oneheap.runtime.collections.contents.PlainContents;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.collections.maps.SharedMap.Cursor;
-import io.oneheap.runtime.sharing.BodyOverwrites;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
@@ -56,15 +56,19 @@ final class BulkWrites<K, V> {
     for (Iterator<?> plain = shell.oneheapIteratePlain(); plain.hasNext(); ) {
       @Nullable Object[] pairs = PlainContents.pairs(shell, plain, CHUNK_ENTRIES);
       oneOfEachSort(keysIn(pairs)).forEach(map.storedKeys::beforeFirstStore);
-      store(strand, pairs, false);
+      store(strand, pairs, false, true);
     }
   }
 
-  boolean putPairs(@Nullable Object[] pairs) {
-    Strand strand = map.writer();
-    List<Object> sorts = oneOfEachSort(keysIn(BucketTable.requireKeys(pairs)));
-    sorts.forEach(map.storedKeys::beforeMiss);
-    return store(strand, pairs, true);
+  /** A set's additions are not {@code plain} writes, since they replace no value. */
+  boolean putPairs(@Nullable Object[] pairs, boolean plain) {
+    return ManySaves.call(
+        () -> {
+          Strand strand = map.writer();
+          List<Object> sorts = oneOfEachSort(keysIn(BucketTable.requireKeys(pairs)));
+          sorts.forEach(map.storedKeys::beforeMiss);
+          return store(strand, pairs, true, plain);
+        });
   }
 
   private static Stream<Object> keysIn(@Nullable Object[] pairs) {
@@ -78,7 +82,8 @@ final class BulkWrites<K, V> {
   }
 
   /** Shares every key and value before it writes any. Returns whether a key was new. */
-  private boolean store(Strand strand, @Nullable Object[] pairs, boolean isReachable) {
+  private boolean store(
+      Strand strand, @Nullable Object[] pairs, boolean isReachable, boolean plain) {
     long[] buckets = new long[pairs.length / 2];
     List<@Nullable Object[]> stored = new ArrayList<>();
     for (int i = 0; i < pairs.length; i += 2) {
@@ -93,7 +98,7 @@ final class BulkWrites<K, V> {
           buckets,
           (i, bucket, version) -> {
             Object key = requireNonNull(pairs[2 * i]);
-            BodyOverwrites.beforeStore(strand, bucket, version, true, contents.name());
+            map.overwrites.beforeStore(strand, bucket, version, key, plain);
             int entry = map.find(version, key);
             Runnable writes =
                 entry == ABSENT
@@ -136,7 +141,7 @@ final class BulkWrites<K, V> {
         strand,
         buckets,
         (i, bucket, version) -> {
-          BodyOverwrites.beforeDrop(strand, bucket, version);
+          map.overwrites.beforeEmptying(strand, bucket, version);
           int[] entries = table.entries(version);
           for (int last = entries.length - 1; last >= 0; last--) {
             int entry = entries[last];
@@ -226,9 +231,8 @@ final class BulkWrites<K, V> {
           int entry = map.find(version, removals.get(i).key());
           if (entry != ABSENT
               && (value == null || value.equals(contents.get(version, entry + VALUE)))) {
-            if (value == null) {
-              BodyOverwrites.beforeDrop(strand, bucket, version);
-            }
+            map.overwrites.beforeRemoval(
+                strand, bucket, version, removals.get(i).key(), value == null);
             map.texts.removing(
                 strand, removals.get(i).key(), () -> table.remove(strand, bucket, entry));
             found[0] = true;

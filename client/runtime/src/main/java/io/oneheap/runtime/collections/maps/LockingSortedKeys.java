@@ -75,7 +75,8 @@ public final class LockingSortedKeys<E> extends SkipListView.Distinct<E>
     if (!addable) {
       return super.addAll(elements);
     }
-    return (Places.areNoted() || !containsAll(elements)) && map.putPairs(SharedSet.pairs(elements));
+    return (Places.areNoted() || !containsAll(elements))
+        && map.putPairs(SharedSet.pairs(elements), false);
   }
 
   @Override

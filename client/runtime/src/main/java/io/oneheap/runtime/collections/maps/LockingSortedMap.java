@@ -160,16 +160,17 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public void putAll(Map<? extends K, ? extends V> added) {
-    putPairs(SharedMap.pairs(added));
+    putPairs(SharedMap.pairs(added), true);
   }
 
-  boolean putPairs(@Nullable Object[] pairs) {
+  /** A set's additions are not {@code plain} writes, since they replace no value. */
+  boolean putPairs(@Nullable Object[] pairs, boolean plain) {
     boolean waits = DeferredChanges.areAllowedInBulk(contents());
     Arrays.stream(pairs).forEach(Objects::requireNonNull);
     List<Object> keys = SkipListEntry.keysIn(pairs);
     Supplier<Boolean> put =
         () -> {
-          keys.forEach(key -> stored(key, true));
+          keys.forEach(key -> stored(key, plain));
           return range.putPairs(pairs);
         };
     boolean areFixed = waits && keys.stream().allMatch(key -> SkipListEntry.mayWait(range, key));

@@ -146,6 +146,11 @@ public abstract class SharedMap<K extends @Nullable Object, V extends @Nullable 
     return putIfAbsent(key, value) == null;
   }
 
+  /** Carries out a set's {@code addAll}. */
+  public boolean addKeys(@Nullable Object[] pairs) {
+    return putPairs(pairs);
+  }
+
   /** Returns whether the key was there, even with a null value. */
   public abstract boolean removeKey(@Nullable Object key);
 

@@ -41,6 +41,6 @@ public class SharedSet<E extends @Nullable Object> extends MapViews.Keys<E, Bool
 
   @Override
   public boolean addAll(Collection<? extends E> elements) {
-    return map.putPairs(pairs(elements));
+    return map.addKeys(pairs(elements));
   }
 }
