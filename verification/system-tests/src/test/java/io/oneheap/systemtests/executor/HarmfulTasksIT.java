@@ -89,7 +89,8 @@ class HarmfulTasksIT {
   @Order(Integer.MAX_VALUE)
   void tasksThatNoNodeCanReadCostFewLocks_andRunOnANodeThatCan() {
     long locks = unable.<Long>call(heap -> heap.statistics().grants()) - locksAtStart;
-    assertThat(locks).as("two for each task, at the first look").isLessThan(3 * UNREADABLE);
+    // A look takes two for each task. With one every 3 s, the other tests would leave time for ten.
+    assertThat(locks).as("those of fewer than three looks").isLessThan(6 * UNREADABLE);
     CLUSTER
         .node()
         .run(
