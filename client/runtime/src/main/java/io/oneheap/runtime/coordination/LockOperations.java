@@ -66,7 +66,7 @@ public final class LockOperations {
     }
     BodyPermits permits = new BodyPermits();
     Blocks.Elsewhere<T> offers = gates.isEmpty() && !hasPass ? elsewhere : (lock, later) -> null;
-    List<Handle> names = StoredServices.locksOf(first);
+    List<Handle> names = StoredServices.toTake(StoredServices.locksOf(first));
     return Sequels.<T>around(
         body,
         undoable ->
@@ -80,7 +80,7 @@ public final class LockOperations {
   /** Takes a stored service's names ahead of its own lock, as {@code synchronized} does. */
   private static <T extends @Nullable Object> T underNames(List<Handle> names, Supplier<T> rest) {
     Node node = Shared.node();
-    if (names.isEmpty() || !node.strand().mayTakeAnyLock()) {
+    if (names.isEmpty()) {
       return rest.get();
     }
     List<Handle> later = names.subList(1, names.size());

@@ -4,6 +4,7 @@ import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.monitors.HeapLock;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.StoredServices;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,6 +28,7 @@ public final class TimedBodies {
         handles.add(lock.handle());
       }
     }
+    handles.addAll(StoredServices.locksOf(handles));
     Node node = Shared.node();
     return node.busyLocks.within(node.strand(), handles, nanos, call);
   }

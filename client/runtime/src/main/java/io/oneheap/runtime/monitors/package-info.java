@@ -64,7 +64,8 @@
  *       classes and fields. A thread takes them all, so nodes with one name in common exclude each
  *       other.
  *   <li><b>A service that is stored</b> in the heap keeps its names, on each node that has named a
- *       service of its class. Its blocks then take the lock as they begin, and are not shipped.
+ *       service of its class. Its blocks then take the lock as they begin. Neither they nor the
+ *       blocks around them are shipped.
  * </ul>
  *
  * <p>A request takes its web session's lock first. So a job that uses a session inside a bean's

@@ -4,12 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.sharing.Graph.Member;
+import io.oneheap.runtime.spi.ExecutorThread;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The node that stores a service first saves a note under the service's id, with the names of
  * all that it stores along with that. A node reads the note as it meets a shared instance of one of
- * its own services' classes. Thread-safe. Not for programs.
+ * its own services' classes, or as it names such a service later. Thread-safe. Not for programs.
  */
 public final class StoredServices {
   /** Keeps the notes in the heap. */
@@ -37,11 +38,18 @@ public final class StoredServices {
   /** The name of each of those locks. */
   private static final Map<Handle, String> NAMES = new ConcurrentHashMap<>();
 
-  private static final ClassValue<AtomicBoolean> IS_OF_SERVICE =
+  private static final class OfClass {
+    volatile boolean isOfService;
+
+    /** The heap's types of the shared instances that the node met before that was set. */
+    final Set<Integer> typesMetEarly = ConcurrentHashMap.newKeySet(1);
+  }
+
+  private static final ClassValue<OfClass> CLASSES =
       new ClassValue<>() {
         @Override
-        protected AtomicBoolean computeValue(Class<?> type) {
-          return new AtomicBoolean();
+        protected OfClass computeValue(Class<?> type) {
+          return new OfClass();
         }
       };
 
@@ -71,8 +79,32 @@ public final class StoredServices {
         .toList();
   }
 
+  /**
+   * Returns those of these locks that the thread is to take: none in a snapshot or in a delegated
+   * method. A call that this node is serving cannot wait for them, so it goes back to its caller.
+   */
+  public static List<Handle> toTake(List<Handle> names) {
+    if (names.isEmpty()) {
+      return names;
+    }
+    ExecutorThread.Guarded served = ExecutorThread.guarded();
+    if (served != null) {
+      throw served.trap("needs the lock of a service");
+    }
+    return Shared.node().strand().mayTakeAnyLock() ? names : List.of();
+  }
+
+  /** Follows naming a service. A task may have brought stored ones of its class here already. */
   static void expect(Class<?> ofService) {
-    IS_OF_SERVICE.get(ofService).set(true);
+    OfClass known = CLASSES.get(ofService);
+    known.isOfService = true; // First, so that meet() covers whatever the search misses.
+    Set<Integer> types = Set.copyOf(known.typesMetEarly);
+    if (!types.isEmpty()) {
+      for (Handle object : Shared.node().lookUps.handlesOfTypes(types)) {
+        readNote(object);
+      }
+      known.typesMetEarly.removeAll(types);
+    }
   }
 
   /** Precedes sharing a graph, whose members have their ids. */
@@ -89,7 +121,7 @@ public final class StoredServices {
       return;
     }
     for (Member member : members) {
-      if (IS_OF_SERVICE.get(member.instance.getClass()).get()
+      if (CLASSES.get(member.instance.getClass()).isOfService
           && !MonitorNames.ofServiceOrPart(member.instance).isEmpty()) {
         inHeap.save(member.handle().id(), String.join(GAP, note));
       }
@@ -100,8 +132,18 @@ public final class StoredServices {
   /** Precedes giving a shared object an instance on this node. */
   static void meet(Class<?> type, Handle object) {
     SharedCode.meet(type);
+    OfClass known = CLASSES.get(type);
+    if (!known.isOfService && !known.typesMetEarly.contains(object.type())) {
+      known.typesMetEarly.add(object.type());
+    }
+    if (known.isOfService) { // Read again, since expect() may have missed that type.
+      readNote(object);
+    }
+  }
+
+  private static void readNote(Handle object) {
     Notes inHeap = notes;
-    if (inHeap != null && IS_OF_SERVICE.get(type).get() && !LOCKS.containsKey(object.id())) {
+    if (inHeap != null && !LOCKS.containsKey(object.id())) {
       String note = inHeap.find(object.id());
       if (note != null) {
         learn(List.of(note.split(GAP, -1)));

@@ -3,10 +3,13 @@ package io.oneheap.systemtests.objects;
 import static io.oneheap.systemtests.objects.Turns.LIMIT;
 import static io.oneheap.systemtests.objects.Turns.named;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
+import io.oneheap.LockBusyException;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -116,6 +119,49 @@ class MonitorNamesIT extends TwoNodes {
     alice.run(heap -> stored(heap, name, name));
     Turns.Visitor onBob = heap -> timeUnder(monitorOf(stored(heap, name, name), part));
     assertThat(Turns.waits(alice, heap -> monitorOf(desk(name), part), bob, onBob)).isTrue();
+  }
+
+  /** No other test names one, so Bob meets the stored one first. */
+  static final class Kiosk {
+    final Object lock = new Object();
+  }
+
+  @Test
+  void alsoOnANodeThatNamesItsOwnLater() {
+    alice.run(heap -> heap.root("kiosk", () -> named("kiosk", new Kiosk())));
+    Turns.Visitor onBob =
+        heap -> {
+          Kiosk stored = heap.root("kiosk", Kiosk::new);
+          Callable<Long> visit = timeUnder(stored.lock);
+          named("kiosk", new Kiosk());
+          return visit;
+        };
+    assertThat(Turns.waits(alice, heap -> named("kiosk", new Kiosk()).lock, bob, onBob)).isTrue();
+  }
+
+  /** Alice stays until Bob has his answer. */
+  @Test
+  void aTimedBodyThatListsItGivesUp() {
+    Pending<Void> staying =
+        alice.start(
+            heap -> {
+              stored(heap, "timed", "timed");
+              AtomicInteger step = heap.root("timed step", AtomicInteger::new);
+              synchronized (desk("timed")) {
+                step.set(1);
+                assertThat(Await.within(LIMIT, () -> step.get() == 2)).isTrue();
+              }
+            });
+    bob.run(
+        heap -> {
+          AtomicInteger step = heap.root("timed step", AtomicInteger::new);
+          assertThat(Await.within(LIMIT, () -> step.get() == 1)).isTrue();
+          List<Desk> locks = List.of(stored(heap, "timed", "timed"));
+          assertThatThrownBy(() -> heap.atomically(locks, Duration.ofMillis(100), () -> {}))
+              .isInstanceOf(LockBusyException.class);
+          step.set(2);
+        });
+    staying.get();
   }
 
   /** A body that took only the object's own lock would deadlock with a block that has the name. */

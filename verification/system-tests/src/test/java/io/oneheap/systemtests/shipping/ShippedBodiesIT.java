@@ -3,6 +3,7 @@ package io.oneheap.systemtests.shipping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.Delegated;
 import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
@@ -187,6 +188,63 @@ class ShippedBodiesIT {
 
       assertThat(caller.<Long>call(heap -> heap.statistics().sectionsShipped())).isEqualTo(before);
       causes = caller.call(heap -> ShippingIT.takeCauses());
+    }
+  }
+
+  static final class Office {
+    int sold;
+
+    synchronized void sell() {
+      sold++;
+    }
+
+    @Delegated
+    synchronized void sellByDelegation() {
+      sold++;
+    }
+  }
+
+  /** The holder of the hot lock cannot wait for a name's lock, and must not go without. */
+  @ParameterizedTest
+  @ValueSource(strings = {"block", "body", "delegated"})
+  void whatNeedsTheLockOfANameStaysInPlace(String way) {
+    String name = "office " + way;
+    holder.run(heap -> book(heap, name, way));
+    caller.run(heap -> ShippingIT.takeCauses());
+    long before = shippedByCaller();
+    String causes = "";
+    for (int round = 0; !causes.contains("lock of a service"); round++) {
+      assertThat(round).as(causes).isLessThan(MAX_ROUNDS);
+      moveLocksToHolder(name);
+      holder.run(heap -> storedOffice(heap, name).sell());
+      caller.run(heap -> book(heap, name, way));
+
+      assertThat(shippedByCaller()).isEqualTo(before);
+      causes += caller.<String>call(heap -> ShippingIT.takeCauses());
+    }
+  }
+
+  private static Office storedOffice(Heap heap, String name) {
+    Office own = new Office();
+    Heap.shareMonitors(name, own);
+    return heap.root("stored " + name, () -> own);
+  }
+
+  private static void book(Heap heap, String name, String way) {
+    Coach coach = coach(heap, name);
+    Office office = storedOffice(heap, name);
+    switch (way) {
+      case "body" -> heap.atomically(List.of(coach), () -> office.sell());
+      case "block" -> {
+        synchronized (coach) {
+          office.sell();
+        }
+      }
+      default -> {
+        synchronized (coach) {
+          office.sellByDelegation();
+        }
+      }
     }
   }
 

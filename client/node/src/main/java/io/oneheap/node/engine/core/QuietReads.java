@@ -9,6 +9,8 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.SectionChecks;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +93,11 @@ public final class QuietReads {
     return lock != null && strand.isUntroubled() && owner.showsCopies && owner.lease.isValid()
         ? lock.clean()
         : null;
+  }
+
+  /** Returns the objects of these types that the node knows. It notes nothing either. */
+  public List<Handle> handlesOfTypes(Set<Integer> types) {
+    return node.cache.handles.ofTypes(types);
   }
 
   /** On one stripe every copy suits a lock's stamp, which is then not worth loading. */
