@@ -1,12 +1,12 @@
 package io.oneheap.runtime.monitors;
 
-import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.monitors.Visit.State;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.MonitorNames;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.SharedCode;
+import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.JoinedHeap;
 import java.util.Map;
