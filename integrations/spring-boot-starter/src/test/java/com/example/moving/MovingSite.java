@@ -65,6 +65,7 @@ public class MovingSite {
         session.setLastAccessedTime(Instant.now());
         session.setMaxInactiveInterval(Duration.ofSeconds(5));
       }
+      case "recent" -> session.setLastAccessedTime(Instant.now());
       case "endless" -> session.setMaxInactiveInterval(Duration.ofSeconds(-1));
       case "odd" -> session.setAttribute("legacy", new Vector<>());
       case "mixed" -> {

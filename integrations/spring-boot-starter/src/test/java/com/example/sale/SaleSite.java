@@ -233,6 +233,17 @@ public class SaleSite {
     return bookAsGuest(order.train);
   }
 
+  @GetMapping("/usePermit")
+  int usePermit(String train, boolean frees) throws InterruptedException {
+    Semaphore places = heap.permits("places", 10);
+    if (frees) {
+      places.release();
+    } else {
+      places.acquire();
+    }
+    return heap.atomically(List.of(trains.get(train)), Duration.ofMillis(50), () -> 0);
+  }
+
   @GetMapping("/saveFirst")
   int saveFirst(String train, String first) {
     bookAsGuest(first);

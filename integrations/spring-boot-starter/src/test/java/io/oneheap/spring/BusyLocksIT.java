@@ -304,6 +304,12 @@ class BusyLocksIT {
   }
 
   @Test
+  void aRequestThatHasTakenOrFreedAPermitIsNotToldToAskAgain() {
+    assertFails(new Client().visit(site, "/usePermit" + hot));
+    assertFails(new Client().visit(site, "/usePermit" + hot + "&frees=true"));
+  }
+
+  @Test
   void anUnlockedPathWaitsForNeitherTheSessionNorTheTrain() {
     for (SiteNode node : List.of(site, holder)) {
       assertThat(blocker.get(node, "/view/cart")).isEqualTo(UNTOUCHED);

@@ -77,6 +77,13 @@ class ImportIT {
       assertThat(Client.withSession("plain-100").get(site, "/basket")).isEqualTo("no session");
       assertThat(moved.get(site, "/basket")).endsWith(BASKET);
 
+      site.get("/import?ids=recent-0");
+      Client prompt = Client.withSession("recent-0");
+      prompt.get(site, "/basket?add=2A");
+      site.get("/logOutInOldStore?ids=recent-0");
+      assertThat(site.get("/import?ids=recent-0")).startsWith("0 imported, 1 known, 0 gone");
+      assertThat(prompt.get(site, "/basket")).contains("2A");
+
       assertThat(site.get("/import?ids=brief-0")).startsWith("1 imported");
       await(() -> site.get("/expired").equals("[\"brief-0\"]"));
     }

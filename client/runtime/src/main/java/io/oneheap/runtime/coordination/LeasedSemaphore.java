@@ -114,6 +114,7 @@ final class LeasedSemaphore extends Semaphore implements HeapBacked {
       }
     } finally {
       Acquires.Freed freed = acquires.release(permits, ledger.held());
+      noteChange(freed.count());
       ledger.giveBack(freed.count(), freed.known());
     }
   }
@@ -123,8 +124,16 @@ final class LeasedSemaphore extends Semaphore implements HeapBacked {
     if (taken == null) {
       return null;
     }
+    noteChange(taken.count());
     BodyPermits.count(this, acquires.add(taken));
     return taken.count();
+  }
+
+  /** The ledger saves at once, so a repeat of the thread's web request would change it again. */
+  private static void noteChange(int permits) {
+    if (permits > 0) {
+      Shared.node().strand().work().noteEffectOfRequest();
+    }
   }
 
   /** Gives back what is left of a failed atomic body's acquire. */

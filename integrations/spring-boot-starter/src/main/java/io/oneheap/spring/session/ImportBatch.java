@@ -42,6 +42,7 @@ record ImportBatch(Store store, Map<String, Object> marks, long time, List<Incom
     StoredSession blankSession(String id) {
       StoredSession stored = new StoredSession(id, createdMillis, accessedMillis, timeout);
       stored.setAccess(accessedMillis, accessedWallMillis);
+      stored.useUpSlack(); // A repeated import must know of the first visit here.
       return stored;
     }
   }

@@ -110,6 +110,11 @@ public final class StoredSession {
     accessedWallMillis = wallMillis;
   }
 
+  /** For a last access that is known exactly. The next one is recorded, however soon it comes. */
+  public void useUpSlack() {
+    accessedMillis -= slackMillis();
+  }
+
   public Duration timeout() {
     return Duration.ofMillis(timeoutMillis);
   }
