@@ -1,11 +1,11 @@
-# A static logger deadlocks with a task (open)
+# A static logger deadlocks with a task
 
 - **Found** by an independent, model-run test of [the static locks](../decisions/static-locks.md), on real processes.
 - **Showed:** a `static synchronized` method appended a line to its node's own file. A task logged, and then locked a show. A request logged under that show's lock. Both hung. In 0.3.0 and on a plain JVM both ended.
   With no deadlock, eight tasks of 1 s that each logged one line took 9.3 s, and 1.7 s in 0.3.0.
 - **Cause:** a file counts as shared data, so the class's monitor takes a shared lock. A task is an atomic body, which keeps each write lock to its end. So a lock inside which the program takes no other becomes an outer one.
-- **Not fixed yet.**
-- **Test:** the slow case of this name.
+- **Fix:** static locks stay on their node, as in 0.3.0. **Cost:** [two nodes can again be inside one](singleton-monitor-two-nodes.md).
+- **Test:** the fixed case of this name.
 
 ## The same lock in other programs
 
