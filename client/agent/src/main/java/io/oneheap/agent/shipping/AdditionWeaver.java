@@ -250,9 +250,6 @@ public final class AdditionWeaver {
     String declarer = declarerOf(call);
     WorkWeaver.weaveIfLocal(method, call, declarer);
     if (logsOrMeters(call)) {
-      if (call.desc.endsWith(")V") && !call.owner.startsWith("io/micrometer/")) {
-        method.instructions.insertBefore(call, hook("logging"));
-      }
       ExposureWeaver.weaveCall(method, call);
       return true;
     }

@@ -16,11 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a thread's {@link Reservations}. It may fail to, so no write may rest on one. */
 public final class Reserving {
-  private static final long PATIENCE_OF_TASK_NANOS = 2_000_000_000;
-  private static final long PATIENCE_OF_LINE_NANOS = 1_000_000_000;
-
-  /** Outlasts the second for which a block may sleep, and the save that follows. */
-  private static final long AFTER_LINE_NANOS = 2_000_000_000;
+  private static final long PATIENCE_NANOS = 2_000_000_000;
 
   private final Node node;
   private final CoreRunner runner;
@@ -44,28 +40,13 @@ public final class Reserving {
 
   /** Precedes a read under one of these locks. */
   void beforeRead(Strand strand, BusyValues values, LongPredicate isUnder) {
-    values.beforeRead(
-        isUnder, (lock, nanos) -> reserve(strand, lock, Mode.WRITE, nanos, PATIENCE_OF_TASK_NANOS));
-  }
-
-  /**
-   * Precedes a line for the log, which may tell of the thread's waiting additions. Whoever then
-   * reads one of those waits for it. A hot lock is left to the node that serves its calls.
-   */
-  public void beforeLine(Strand strand) {
-    for (Handle lock : strand.additions.takeUntold()) {
-      if (!lock.isShipped
-          && !lock.isServed
-          && !reserve(strand, lock, Mode.READ, AFTER_LINE_NANOS, PATIENCE_OF_LINE_NANOS)) {
-        return;
-      }
-    }
+    values.beforeRead(isUnder, (lock, nanos) -> reserve(strand, lock, nanos));
   }
 
   /** A strand of its own takes the lock, since the thread's would save or keep something. */
-  private boolean reserve(Strand owner, Handle handle, Mode barred, long nanos, long patience) {
+  private void reserve(Strand owner, Handle handle, long nanos) {
     if (owner.holds(handle)) {
-      return true;
+      return;
     }
     NodeCore core = runner.core();
     Strand taker = node.newOwnStrand();
@@ -74,26 +55,22 @@ public final class Reserving {
           if (!core.acquire(taker, handle, Mode.WRITE)) {
             return null;
           }
-          core.sections
-              .reservations()
-              .begin(requireNonNull(handle.lock), owner.waiter, barred, nanos);
+          core.sections.reservations().begin(requireNonNull(handle.lock), owner.waiter, nanos);
           core.sections.leaveUnused(taker, handle);
           return true;
         };
     owner.section.hasReservations = true;
     try {
-      if (runner.blockFor(attempt, taker, patience) != null) {
-        return true;
+      if (runner.blockFor(attempt, taker, PATIENCE_NANOS) == null) {
+        runner.run(() -> core.cancel(taker, handle));
       }
-      runner.run(() -> core.cancel(taker, handle));
-      return false;
     } catch (HeapException e) {
-      return false; // The thread's own next call meets the same fault.
+      // The thread's own next call meets the same fault.
     }
   }
 
   /** Ends all of the thread's. */
-  public void end(Strand strand) {
+  private void end(Strand strand) {
     if (strand.section.hasReservations) {
       strand.section.hasReservations = false;
       runner.run(() -> runner.core().sections.reservations().end(strand.waiter));

@@ -54,11 +54,6 @@ public final class DeferredAdditions {
 
   private long lookedAtNanos;
 
-  /** How many of them a line may have told of. */
-  private int told;
-
-  private Set<Handle> toldLocks = Set.of();
-
   /** When the first of them was put off. */
   private long beganNanos;
 
@@ -85,7 +80,6 @@ public final class DeferredAdditions {
       additions = new ArrayList<>(2);
       locks = new HashSet<>(4);
       idleNanos = 0;
-      told = 0;
       beganNanos = System.nanoTime();
       count(1);
     }
@@ -117,24 +111,6 @@ public final class DeferredAdditions {
 
   public boolean areOn(Handle lock) {
     return locks.contains(lock);
-  }
-
-  /**
-   * Precedes a line. Returns each lock once, so that a long block does not keep readers waiting.
-   */
-  public List<Handle> takeUntold() {
-    if (additions == null) {
-      return List.of();
-    } else if (told == 0) {
-      toldLocks = new HashSet<>(4);
-    }
-    List<Addition> untold = List.copyOf(additions.subList(told, additions.size()));
-    told = additions.size();
-    return untold.stream()
-        .filter(each -> !each.changesNothing.getAsBoolean())
-        .map(Addition::lock)
-        .filter(toldLocks::add)
-        .toList();
   }
 
   /** Returns whether one more may wait. */
@@ -184,7 +160,6 @@ public final class DeferredAdditions {
     if (due != null) {
       additions = null;
       locks = Set.of();
-      toldLocks = Set.of();
       progress = null;
       count(-1);
       requireNonNull(maker).accept(due);

@@ -67,10 +67,6 @@
  * and shares no value, so many nodes can make it at once. In a skip list that holds only ahead of
  * the block's first addition.
  *
- * <p>For 2 s after the next line for the log, whoever reads one of them waits for its save, for up
- * to 1 s. That does not hold while another thread writes the same atomic, key or object's volatile
- * fields, nor for a queue.
- *
  * <p>So write other output before a block's additions, or after its last write. If a waiting
  * addition fails, so does the rest of its section, and the release throws. If another thread keeps
  * one of their keys for 5 s, as a function of {@code compute} can, they are saved one by one.

@@ -1,20 +1,13 @@
 package io.oneheap.systemtests.atomics;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.atomics.Banks.Bank;
 import io.oneheap.systemtests.atomics.Banks.Step;
 import io.oneheap.systemtests.harness.TestCluster;
-import java.io.ByteArrayOutputStream;
 import java.io.Serializable;
-import java.time.Duration;
 import java.util.UUID;
-import java.util.concurrent.FutureTask;
-import java.util.logging.Logger;
-import java.util.logging.SimpleFormatter;
-import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -32,40 +25,6 @@ class WatchedBlocksIT {
   static void startNodes() {
     one = CLUSTER.node();
     other = CLUSTER.node();
-  }
-
-  @Test
-  void aReaderThatFollowsTheLineWaitsForTheAddition() {
-    one.run(
-        heap -> {
-          Bank bank = heap.root("followed", Bank::new);
-          var bytes = new ByteArrayOutputStream();
-          var handler = new StreamHandler(bytes, new SimpleFormatter());
-          Logger log = Logger.getAnonymousLogger();
-          log.addHandler(handler);
-          var seen =
-              new FutureTask<>(
-                  () -> {
-                    while (!bytes.toString(UTF_8).contains("Used")) {
-                      handler.flush();
-                    }
-                    return bank.isUsed;
-                  });
-          new Thread(seen).start();
-          log.info("The first line takes long");
-          long beganNanos = System.nanoTime();
-          transfer(
-              bank,
-              same -> {
-                same.isUsed = true;
-                log.info("Used");
-                Thread.sleep(100);
-              });
-          if (!seen.get()) { // A reader waits for only a second, which a slow machine may pass.
-            assertThat(Duration.ofNanos(System.nanoTime() - beganNanos))
-                .isGreaterThan(Duration.ofSeconds(1));
-          }
-        });
   }
 
   @Test

@@ -10,8 +10,6 @@ import java.nio.file.Path;
  * the gate.
  */
 public class Gate {
-  private static double sum;
-
   private volatile boolean open;
 
   public static void main(String[] args) throws Exception {
@@ -30,9 +28,7 @@ public class Gate {
           } else {
             System.out.println("opened");
           }
-          for (int i = 0; i < 500_000_000; i++) {
-            sum = Math.sqrt(sum + i);
-          }
+          Thread.sleep(600);
         }
       }
     } else {
