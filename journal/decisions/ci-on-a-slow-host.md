@@ -16,8 +16,13 @@ Afterwards the host withheld about a quarter of the processor time that was aske
 | `LeaseIT` | A round that misses its case gets `PartlySavedException`, since the test's cues are calls into a library. It caught only `LeaseExpiredException` | Repeated, by forcing the miss | It takes that for "not saved" too, and still demands that nothing was |
 | `PrometheusIT` | Probably [a bug in the follower](../bugs/new-follower-quits-early.md) | From reading. Two runs on one crowded core passed | The follower is fixed |
 | `StripeCommandsIT` | Either it read the server's log before that was written, or the new server was starved and handed over, as it should | From the message, which was cut | It waits for the line. It lets the role move only for late answers, which is looser. `GrowthScenariosTest` demands that a removal moves nothing |
-| `SessionsIT` | A socket closed with 1006 | | See the journal of that bug |
+| `SessionsIT` | [Tomcat allowed a close only 50 ms](../bugs/ended-socket-loses-close-code.md) | Repeated, by leaving it 1 ms | The starter is fixed |
 
 ## What was not done
 
 A job that fails is not run again, since that would hide races. Jobs do not all get more cores on a slow host: that run used 78 of the 90 minutes that CI may take.
+
+## A second reading
+
+An independent, model-run check of these edits found `BenchIT`, `VirtualThreadsIT` and `StripeCommandsIT` looser than before. In 361a41c5c, `BenchIT` always demands the rare kinds, in a run of 30 s if need be, and `VirtualThreadsIT` has 120 s in all.
+`StripeCommandsIT` is still looser than it was: a starved server may hand over.
