@@ -14,3 +14,5 @@ The lull waits for the slowest node: 2 s in its first try, and 2 s longer in eac
 **Cost.** That is still longer than the 0.2 s of 5a1543a9f. A node that answers, but whose own calls are slow to end, holds the others' as before.
 
 **Test.** `CollapseTest.aMoveThatWaitsForAPausedNode`. Without the fix, 29 calls were served in the pause's second second, where 270 are usual.
+
+`StripeCallScenariosTest` demanded that callers still wait 1.5 s into such a silence, which is this bug. It now demands that they wait at 0.2 s, and are served by 0.8 s.

@@ -26,3 +26,8 @@ A job that fails is not run again, since that would hide races. Jobs do not all 
 
 An independent, model-run check of these edits found `BenchIT`, `VirtualThreadsIT` and `StripeCommandsIT` looser than before. In 361a41c5c, `BenchIT` always demands the rare kinds, in a run of 30 s if need be, and `VirtualThreadsIT` has 120 s in all.
 `StripeCommandsIT` is still looser than it was: a starved server may hand over.
+
+## A simulated test that had passed by luck
+
+`RoundTripScenariosTest` allowed a held look-up three round trips of 4 ms. After unrelated changes it took 15.2 ms. The wait is two trips, then 5 ms, and then until the next frame.
+Begun at 14 other times, the story took over 14 ms in 11 at 5a1543a9f, and in 12 at 65b03e869. So the bound is now four trips.

@@ -136,7 +136,8 @@ class RoundTripScenariosTest extends Story {
     long lock = idle.field.lock;
     assertThat(roundTrips(b, thread -> thread.lock(lock).unlock(lock))).isZero();
     assertThat(sim.trace.count("acquire")).as("for the entry alone").isEqualTo(requests + 1);
-    assertThat(roundTrips(b, thread -> thread.lookUpInOneCall(held.entry))).isBetween(2L, 3L);
+    // Two for the entry, then 5 ms for the lock, which end with the next frame.
+    assertThat(roundTrips(b, thread -> thread.lookUpInOneCall(held.entry))).isBetween(2L, 4L);
     succeeds(holder.unlock(held.field.lock));
   }
 

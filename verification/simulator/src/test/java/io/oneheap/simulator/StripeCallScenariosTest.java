@@ -65,7 +65,7 @@ class StripeCallScenariosTest extends StripesStory {
   }
 
   @Test
-  void aMoveWaitsForASlowNodesCalls_andThenLetsOtherCallersGoOn() {
+  void aMoveWaitsBrieflyForASilentNodesCalls_andThenLetsOtherCallersGoOn() {
     heatTheLock();
     for (SimulatedNode node : List.of(a, a, b)) {
       pay(sim.transfers.payer(node), 0, OTHER_ACCOUNT);
@@ -80,7 +80,7 @@ class StripeCallScenariosTest extends StripesStory {
     long requests = sim.trace.count("acquire");
     Payer caller = sim.transfers.payer(a);
     caller.make(sim.transfers.newTransfer(0, OTHER_ACCOUNT, 0));
-    sim.world.runFor(3 * SECOND / 2);
+    sim.world.runFor(SECOND / 5);
     assertThat(isCalledOff[0]).isFalse();
     assertThat(caller.isIdle()).isFalse();
     assertThat(sim.trace.count("acquire")).isEqualTo(requests);
