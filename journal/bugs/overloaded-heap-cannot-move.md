@@ -15,6 +15,6 @@ A move is still called off after 30 s, so one call that lasts longer defeats it,
 
 At 7a709c6b, the check ran the fault `move` at the usual pace, on three stripes and four cores, with no web nodes and seed 602480709. Both moves ended within 38 s in all, and no check broke.
 
-**Tests.** `MoveScenariosTest.itGetsThroughThoughANodeTakesHalfASecondToAnswer`, and `StripeCallScenariosTest.aMoveWaitsForASlowNodesCalls_andThenLetsOtherCallersGoOn`.
+**Tests.** `MoveScenariosTest.itGetsThroughThoughANodeTakesHalfASecondToAnswer`, and `StripeCallScenariosTest.aMoveWaitsTwoSecondsForASlowCall_andThenLetsOtherCallersGoOn`.
 
 **Later.** Callers that took their locks [collapsed the hot ones](move-queues-hot-locks.md). They now wait, and the round of calls has 2 s more in each try.

@@ -19,6 +19,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Counts the round trips that a request waits for, one after another, with a save as one. Every
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.Test;
  */
 class RoundTripScenariosTest extends Story {
   private static final long ONE_WAY_NANOS = 2 * MILLISECOND;
+  private static final long SLACK_NANOS = 200 * MICROSECOND;
   private static final int SESSIONS = 16;
   private static final int VISITS_TO_LEARN = 4;
 
@@ -117,8 +120,10 @@ class RoundTripScenariosTest extends Story {
     succeeds(next.unlock(lock));
   }
 
-  @Test
-  void aBusyNodeWakesAVisitorOnlyOnceItHasTheValuesLockOrHasWaitedLong() {
+  /** The writers' results come every 8 ms, and the look-up begins at each point between two. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15})
+  void aBusyNodeWakesAVisitorOnlyOnceItHasTheValuesLockOrHasWaitedLong(int halfMillisLater) {
     learn();
     Session idle = newSession();
     Session held = newSession();
@@ -136,8 +141,19 @@ class RoundTripScenariosTest extends Story {
     long lock = idle.field.lock;
     assertThat(roundTrips(b, thread -> thread.lock(lock).unlock(lock))).isZero();
     assertThat(sim.trace.count("acquire")).as("for the entry alone").isEqualTo(requests + 1);
-    // Two for the entry, then 5 ms for the lock, which end with the next frame.
-    assertThat(roundTrips(b, thread -> thread.lookUpInOneCall(held.entry))).isBetween(2L, 4L);
+
+    sim.world.runFor(halfMillisLater * MILLISECOND / 2);
+    long startNanos = sim.world.nowNanos();
+    var visitor = b.thread().lookUpInOneCall(held.entry);
+    until("grant", b);
+    assertThat(sim.world.nowNanos() - startNanos).isLessThan(2 * ONE_WAY_NANOS + SLACK_NANOS);
+    sim.world.runFor(5 * MILLISECOND - SLACK_NANOS);
+    assertThat(visitor.isIdle()).as("woken within 5 ms of the entry's grant").isFalse();
+    sim.world.runFor(2 * SLACK_NANOS);
+    until("saved", b);
+    sim.world.runFor(SLACK_NANOS);
+    assertThat(visitor.isIdle()).as("woken by the first results after that").isTrue();
+    succeeds(visitor);
     succeeds(holder.unlock(held.field.lock));
   }
 

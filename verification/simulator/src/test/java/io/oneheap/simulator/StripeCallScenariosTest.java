@@ -93,6 +93,46 @@ class StripeCallScenariosTest extends StripesStory {
     sim.poll("the move", () -> stripe(1).active().holdings().owned().contains(2));
   }
 
+  @Test
+  void aMoveWaitsTwoSecondsForASlowCall_andThenLetsOtherCallersGoOn() {
+    heatTheLock();
+    for (SimulatedNode node : List.of(a, a, b)) {
+      pay(sim.transfers.payer(node), 0, OTHER_ACCOUNT);
+    }
+    SimulatedOperator.move(sim, stripe(0), Partitions.parse("2"), 1, Integer.MAX_VALUE);
+    sim.await("the first try", this::isHandingOver);
+    // Node a makes a call before it hears of the try, over a slow link to the other stripe.
+    Faults.Fault news = holdMessagesTo(a, 0);
+    Faults.Fault slow = holdMessagesFrom(a, 1);
+    a.lastWire(1).trickleFor(3 * SECOND);
+    transfer = sim.transfers.newTransfer(0, OTHER_ACCOUNT, 0);
+    payer.make(transfer);
+    sim.world.runFor(10 * MILLISECOND);
+    news.heal();
+    sim.world.runFor(10 * MILLISECOND);
+    long requests = sim.trace.count("acquire");
+    Payer caller = sim.transfers.payer(a);
+    caller.make(sim.transfers.newTransfer(0, HOT, 0));
+    sim.world.runFor(1_900 * MILLISECOND);
+    assertThat(sim.trace.count("goOn")).isZero();
+    assertThat(caller.isIdle()).isFalse();
+    assertThat(sim.trace.count("acquire")).isEqualTo(requests);
+    sim.world.runFor(150 * MILLISECOND);
+
+    assertThat(sim.trace.count("goOn")).isPositive();
+    assertThat(caller.isIdle()).isTrue();
+    assertThat(caller.failures).isEmpty();
+    assertThat(payer.isIdle()).as("the slow call has ended").isFalse();
+    slow.heal();
+    takesEffect();
+    sim.poll("the move", () -> stripe(1).active().holdings().owned().contains(2));
+  }
+
+  private boolean isHandingOver() {
+    var move = stripe(0).active().holdings().move();
+    return move != null && move.step().equals("handing over");
+  }
+
   private boolean isWalletCovered() {
     return a.handle(WALLET).isCoveredAt(a.core.memberships().get(1).timeline.through());
   }
