@@ -29,5 +29,5 @@ An independent, model-run check of these edits found `BenchIT`, `VirtualThreadsI
 
 ## A simulated test that had passed by luck
 
-`RoundTripScenariosTest` allowed a held look-up three round trips of 4 ms. After unrelated changes it took 15.2 ms. The wait is two trips, then 5 ms, and then until the next frame.
-Begun at 14 other times, the story took over 14 ms in 11 at 5a1543a9f, and in 12 at 65b03e869. So the bound is now four trips.
+`RoundTripScenariosTest` allowed a held look-up three round trips of 4 ms. After unrelated changes it took 15.2 ms. The entry takes one trip, the visitor then sleeps for 5 ms, and the next results wake it. Those come every 8 ms.
+Begun at 14 other times, the story took over 14 ms in 11 at 5a1543a9f, and in 12 at 65b03e869. The test now checks each of those steps, at 16 starting times.

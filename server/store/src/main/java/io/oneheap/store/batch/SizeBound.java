@@ -16,13 +16,16 @@ public final class SizeBound {
   /** A batch that writes more than this share of the bound to an object may only replace it. */
   private static final int LARGE_SHARE = 16;
 
-  /** A batch on its way. What it adds to each object is found when a later batch needs that. */
-  private record Coming(Input changes, long stamp, Long2LongMap gains) {}
+  /** A batch on its way. It is measured only when a later batch needs that. */
+  private record Unmeasured(Input changes, long stamp) {}
+
+  /** What a batch on its way adds to each object. A small heap has no room to keep its bytes. */
+  private record Coming(long stamp, Long2LongMap gains) {}
 
   private final Cells cells;
   private final Planner planner;
   private final long maxBytes;
-  private final ArrayDeque<Coming> unmeasured = new ArrayDeque<>();
+  private final ArrayDeque<Unmeasured> unmeasured = new ArrayDeque<>();
   private final ArrayDeque<Coming> measured = new ArrayDeque<>();
 
   /** What the measured batches add to each object. */
@@ -41,17 +44,15 @@ public final class SizeBound {
 
   /** Counts a checked batch that is known to fit. It does not read the store. */
   public void overlook(Input changes, long stamp) {
-    unmeasured.add(new Coming(changes, stamp, new Long2LongOpenHashMap(1)));
+    unmeasured.add(new Unmeasured(changes, stamp));
   }
 
   /** Returns whether a checked batch fits, and if so counts it. */
   public boolean admits(Input changes, long stamp) {
-    for (Coming earlier; (earlier = unmeasured.poll()) != null; ) {
-      measure(earlier);
-      count(earlier);
+    for (Unmeasured earlier; (earlier = unmeasured.poll()) != null; ) {
+      count(measure(earlier.changes, earlier.stamp));
     }
-    Coming batch = new Coming(changes, stamp, new Long2LongOpenHashMap(1));
-    measure(batch);
+    Coming batch = measure(changes, stamp);
     if (batch.gains.keySet().longStream().anyMatch(id -> passes(id, batch.gains.get(id)))) {
       return false;
     }
@@ -79,21 +80,24 @@ public final class SizeBound {
     }
   }
 
-  private void measure(Coming batch) {
-    Long2LongMap gains = batch.gains;
-    Changes.reread(batch.changes, new WrittenBytes(gains));
+  private Coming measure(Input changes, long stamp) {
+    Long2LongMap gains = new Long2LongOpenHashMap(1);
+    Changes.reread(changes, new WrittenBytes(gains));
     if (gains.keySet().longStream().anyMatch(id -> needsPlan(id, gains.get(id)))) {
       planner.plan(
-          batch.changes,
+          changes,
           rewrite -> {
             gains.replace(rewrite.id(), Math.max(0, rewrite.bodyGrowthBytes()));
             return true;
           });
     }
+    return new Coming(stamp, gains);
   }
 
+  /** An object that is not in the store has nothing that a batch could replace. */
   private boolean needsPlan(long id, long writtenBytes) {
-    return writtenBytes > maxBytes / LARGE_SHARE || passes(id, writtenBytes);
+    return (writtenBytes > maxBytes / LARGE_SHARE && cells.find(id) != null)
+        || passes(id, writtenBytes);
   }
 
   private boolean passes(long id, long gainBytes) {

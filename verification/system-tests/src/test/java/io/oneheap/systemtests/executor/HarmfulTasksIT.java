@@ -129,7 +129,7 @@ class HarmfulTasksIT {
         node.run(
             heap ->
                 assertThatThrownBy(fatalFuture(heap)::get)
-                    .hasMessageContaining("nodes in turn died"));
+                    .hasMessageContaining("3 nodes in turn died"));
         break;
       } else if (turn == 2) {
         node.process().stop();
