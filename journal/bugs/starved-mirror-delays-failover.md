@@ -7,3 +7,5 @@
 **Cause.** A new view starts only once a mirror has forced its marker, and the starved one is the only mirror left. [The fix for slow mirrors](lagging-mirrors-slow-failover.md) slows saves only if both lag, so nothing bounds what one has yet to copy.
 
 **Test.** `verification/cases/slow/starved-mirror-delays-failover`, which is expected to fail.
+
+Run once since, unchanged, the case passed. So it does not reliably show this bug.
