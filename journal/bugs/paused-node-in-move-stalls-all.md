@@ -11,7 +11,7 @@ The lull waits for the slowest node: 2 s in its first try, and 2 s longer in eac
 
 **Fix.** No try begins or lasts while a node has been silent for 0.5 s, which is two renewals. So a pause that begins just before a try, or in it, holds calls for that long, once. [That limit grows](move-never-ends-among-pauses.md) as the move waits.
 
-**Cost.** That is still longer than the 0.2 s of 5a1543a9f. A node that answers, but whose own calls are slow to end, holds the others' as before.
+**Cost.** That is still longer than the 0.2 s of 5a1543a9f, and stays open as `paused-node-delays-move-callers`. A node that answers, but whose own calls are slow to end, holds the others' as before.
 
 **Test.** `CollapseTest.aMoveThatWaitsForAPausedNode`. Without the fix, 29 calls were served in the pause's second second, where 270 are usual.
 
